@@ -139,6 +139,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Admission and publication on many machines](admission.md)
 - [Admission and the client, off the critical path](quick-admission.md)
 - [Bounded admission](bounded-admission.md)
+- [Room for files in the leader's heap](room-for-files.md)
 - [Admitting while the workers start](head-of-a-night.md)
 - [Priorities](priorities.md)
 - [A lane for small runs](a-lane-for-small-runs.md)

@@ -166,7 +166,11 @@ final class RunSteps {
                 .writtenAs(publish.files())
                 .inTurn(book.publishedBeside(run).lastTurn() + 1);
         Optional<Refused> billed = IndexRules.atCommit(
-                        book, run.key(), run.profile(), drawn.keySet(), executionOf(run).seen())
+                        book,
+                        run.key(),
+                        run.profile(),
+                        drawn.keySet(),
+                        executionOf(run).seen())
                 .or(() -> ForgottenClaims.objection(book.publishedBeside(run), profile)
                         .map(message -> new Refused(Reason.ALREADY_BILLED, message)));
         if (billed.isPresent()) {

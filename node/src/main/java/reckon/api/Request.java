@@ -1,6 +1,5 @@
 package reckon.api;
 
-import tools.jackson.databind.JsonNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.CharsetEncoder;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import reckon.plan.ReckonException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A request whose caller may use its route.

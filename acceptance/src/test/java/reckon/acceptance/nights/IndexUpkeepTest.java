@@ -447,7 +447,8 @@ class IndexUpkeepTest {
                 .path("error")
                 .asString("");
         ExpectedToFail.because(
-                "a row that the clock picks may give a key", () -> assertThat(error).contains("the instant of the run"));
+                "a row that the clock picks may give a key",
+                () -> assertThat(error).contains("the instant of the run"));
     }
 
     @ParameterizedTest

@@ -93,8 +93,7 @@ public record QueryApi(
                 .put("dry_run", true)
                 .put("allow_stale", true)
                 .put("read_replaced", true);
-        PipelineRequest pipeline =
-                new Border(majority).pass(Request.convert(fields, PipelineRequest.class), caller);
+        PipelineRequest pipeline = new Border(majority).pass(Request.convert(fields, PipelineRequest.class), caller);
         caller.requireRightTo(Priority.parse(pipeline.priority()));
         if (query.input() == null) {
             requireNoInput(pipeline);

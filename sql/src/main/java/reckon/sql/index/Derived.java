@@ -1,12 +1,11 @@
 package reckon.sql.index;
 
-import reckon.plan.Spelling;
-import java.util.TreeSet;
-import java.util.IdentityHashMap;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import reckon.plan.AggregateCall;
 import reckon.plan.Assignment;
@@ -16,6 +15,7 @@ import reckon.plan.Lists;
 import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
 import reckon.plan.SortKey;
+import reckon.plan.Spelling;
 import reckon.plan.WindowCall;
 import reckon.sql.lower.Clock;
 
