@@ -57,6 +57,12 @@ final class AdoptCommand implements Callable<Integer> {
     boolean skip;
 
     @Option(
+            names = "--for",
+            paramLabel = "PATTERN",
+            description = "This pipeline's own keys, such as 'north-*', for which alone the skip holds. Repeatable.")
+    List<String> forKeys = new ArrayList<>();
+
+    @Option(
             names = "--input",
             paramLabel = "DIR",
             description = "The run's old input, from which FILE computes its keys.")
@@ -110,7 +116,8 @@ final class AdoptCommand implements Callable<Integer> {
                 .putPOJO("mounts", PipelineFile.placesOf(mounts))
                 .putPOJO("expect", expect == null ? null : ExpectedList.read(expect));
         PipelineRequest pipeline = ApiJson.MAPPER.convertValue(fields, PipelineRequest.class);
-        IndexRequests.Adopt request = new IndexRequests.Adopt(pipeline, index, runs, null, from, skip, unverified);
+        IndexRequests.Adopt request =
+                new IndexRequests.Adopt(pipeline, index, runs, null, from, skip, unverified, forKeys);
         JsonNode outcome = cluster.with(ClusterOptions.PATIENCE, client -> client.post("/v1/indexes/adopt", request));
         printer.print(outcome, () -> describe(outcome));
         return Main.DONE;

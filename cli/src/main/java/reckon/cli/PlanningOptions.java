@@ -70,7 +70,7 @@ final class PlanningOptions {
     @Nullable
     Double failureRate;
 
-    @Option(names = "--allow-gaps", description = "Let numbered rows reach no output.")
+    @Option(names = "--allow-gaps", description = "Let numbered rows reach no output, or be repeated by a join.")
     boolean allowGaps;
 
     @Option(names = "--read-replaced", description = "Let an exact key read a replaced run, as a credit note does.")

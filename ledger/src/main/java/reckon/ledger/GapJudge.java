@@ -13,7 +13,6 @@ import org.apache.commons.io.FilenameUtils;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
 import reckon.plan.index.Amendment;
-import reckon.plan.night.Night;
 import reckon.plan.published.RunProfile;
 
 /**
@@ -34,11 +33,20 @@ final class GapJudge {
     private final Map<Look, Optional<Run>> lastAsClose = new HashMap<>();
     private final Map<Look, List<String>> keysOfLikeNights = new HashMap<>();
 
+    private final SkippedFor skippedFor;
+    private boolean underOtherKeys;
+
     GapJudge(Gaps gaps, RunProfile pipeline, Look own, List<String> keys) {
         this.gaps = gaps;
         this.pipeline = pipeline;
         this.own = own;
         this.keys = keys;
+        skippedFor = new SkippedFor(keys, nights);
+    }
+
+    /** Whether one of the runs that it found lacking was skipped, but not for this submission's key. */
+    boolean isSkippedUnderOtherKeys() {
+        return underOtherKeys;
     }
 
     /** @param open the undecided runs that count too */
@@ -69,19 +77,7 @@ final class GapJudge {
         if (run.buildsClaims() || run.key().equals(pipeline.replaces()) || indexes.contains(gaps.index())) {
             return false;
         }
-        Look look = Look.of(run);
-        return own.sharesASeriesWith(look)
-                || (own.isLike(look)
-                        && !(readsOnlyOtherRuns(run) && pipeline.reads().isEmpty()))
-                || !Collections.disjoint(indexes, formerIndexes);
-    }
-
-    /** As far as is known: a run has the record of its input from its commit on. */
-    private static boolean readsOnlyOtherRuns(Run run) {
-        Night night = run.profile().night();
-        return !run.profile().reads().isEmpty()
-                && night != null
-                && night.input().isEmpty();
+        return own.isLike(Look.of(run)) || !Collections.disjoint(indexes, formerIndexes);
     }
 
     private static boolean matchesAny(Amendment.Scope scope, List<String> keys) {
@@ -99,6 +95,17 @@ final class GapJudge {
      */
     private boolean isExcused(Run run, List<Amendment.Scope> matching, List<Amendment.Scope> ofOthers) {
         List<Amendment.Skipped> skips = gaps.skipsOf(run);
+        List<Amendment.Scope> scopes = Lists.join(
+                matching,
+                skips.stream().flatMap(skip -> Stream.ofNullable(skip.scope())).toList());
+        boolean isTwin = !ofOthers.isEmpty()
+                && ofOthers.equals(matching)
+                && !gaps.indexesOf(run).isEmpty()
+                && own.isTwinOf(Look.of(run));
+        if (!skippedFor.holds(scopes, isTwin ? run : null)) {
+            underOtherKeys = true;
+            return false;
+        }
         if (matching.stream().anyMatch(scope -> namesTheSubmission(scope, run))) {
             // Only what the operator has said of the run since then counts.
             return skips.reversed().stream()
@@ -160,9 +167,7 @@ final class GapJudge {
     private boolean neededNoSkip(Run run) {
         Run next = nights.higher(run);
         return next != null
-                && (next.profile().use().buildsClaims() == null
-                        || readsOnlyOtherRuns(run)
-                        || !Look.of(run).isLike(Look.of(next)));
+                && (next.profile().use().buildsClaims() == null || !Look.of(run).isLike(Look.of(next)));
     }
 
     private static boolean isBefore(Run run, Optional<Run> other) {

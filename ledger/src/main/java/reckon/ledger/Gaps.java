@@ -34,9 +34,13 @@ public record Gaps(PublishedRuns published, String index) {
      * @param open the undecided runs that were admitted before it
      */
     List<Run> before(@Nullable String key, RunProfile pipeline, Collection<String> drawn, List<Run> open) {
+        return judgeFor(key, pipeline, drawn).lacking(open);
+    }
+
+    GapJudge judgeFor(@Nullable String key, RunProfile pipeline, Collection<String> drawn) {
         List<String> keys =
                 Stream.of(key, pipeline.replaces()).filter(Objects::nonNull).toList();
-        return new GapJudge(this, pipeline, Look.of(pipeline, drawn), keys).lacking(open);
+        return new GapJudge(this, pipeline, Look.of(pipeline, drawn), keys);
     }
 
     /** For each kind of key among these runs, a pattern that spares the index's own runs and these keys. */

@@ -145,7 +145,8 @@ final class IndexRules {
     /** A trial bills nothing, so it is only warned. */
     private Optional<String> unadopted(String index, Collection<String> series) {
         Gaps gaps = new Gaps(published, index);
-        List<Run> lacking = isTrial ? List.of() : gaps.before(key, profile, series, ahead);
+        GapJudge judge = gaps.judgeFor(key, profile, series);
+        List<Run> lacking = isTrial ? List.of() : judge.lacking(ahead);
         if (lacking.isEmpty()) {
             return Optional.empty();
         }
@@ -181,7 +182,11 @@ final class IndexRules {
                         lacking.size() > NAMED_RUNS
                                 ? " and more (`" + AdoptAdvice.COMMAND + "` lists all, and --run takes a pattern)"
                                 : "",
-                        Stream.concat(misspelt, open).collect(Collectors.joining()),
+                        Stream.concat(misspelt, open).collect(Collectors.joining())
+                                + (judge.isSkippedUnderOtherKeys()
+                                        ? " They are skipped for other keys than '%s'. If that is a key of this pipeline, skip them again with --for and a pattern that matches it."
+                                                .formatted(key)
+                                        : ""),
                         AdoptAdvice.forRuns(keys),
                         AdoptAdvice.forRuns(lacking.stream()
                                 .limit(NAMED_RUNS)

@@ -11,6 +11,7 @@ import reckon.plan.Expr.Comparison;
 import reckon.plan.Limit;
 import reckon.plan.Lists;
 import reckon.plan.Reading;
+import reckon.plan.Span;
 
 /**
  * The order of the nights of a carried table, which their filters declare: a night that reads its own table {@code WHERE
@@ -68,6 +69,22 @@ final class LateNights {
                 .mapToLong(other -> Lineage.turnOf(other.run))
                 .max()
                 .orElse(0);
+    }
+
+    /** Of the standing nights that a replacement's filter passes, the one with the greatest values in the column of its end. */
+    Optional<Run> nightBefore(Run run, Run replaced) {
+        return nightsOf(run).stream()
+                .flatMap(own -> runs.standingBeside(replaced.key()).stream()
+                        .flatMap(other -> other.profile().contents().stream()
+                                .filter(table ->
+                                        lineage.shows(own.reading, other, table.table()) && own.reading.mayRead(table))
+                                .flatMap(table -> Span.of(own.series.column, table.spans()).stream())
+                                .filter(span -> span.text() == own.series.text)
+                                .map(span -> Map.entry(other, span)))
+                        .max(Map.Entry.comparingByValue(Span.BY_GREATEST))
+                        .map(Map.Entry::getKey)
+                        .stream())
+                .findFirst();
     }
 
     boolean comesBefore(Run one, Run other) {

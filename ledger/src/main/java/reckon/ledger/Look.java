@@ -30,7 +30,7 @@ record Look(
         IndexUse use = profile.use();
         return new Look(
                 profile.project(),
-                inLowerCase(profile.ownTables()),
+                inLowerCase(profile.tellingTables()),
                 use.series(),
                 use.seriesPrefixes(),
                 Set.copyOf(drawn),
@@ -116,6 +116,11 @@ record Look(
                         || (prefixes.contains(name)
                                 && Lists.join(text.series(), text.seriesPrefixes()).stream()
                                         .anyMatch(written -> written.startsWith(name))));
+    }
+
+    /** Then only its key and its index tell it from the other. */
+    boolean isTwinOf(Look other) {
+        return tables.equals(other.tables) && !namesASeriesBeyond(other);
     }
 
     private Set<String> tablesBeyond(Look other) {

@@ -69,6 +69,6 @@ public final class MovedIndexes {
 
     /** Pipelines may share an index, each with a table of its own. */
     private static boolean mayBeANightOf(RunProfile pipeline, RunProfile run) {
-        return !run.recorded() || !Collections.disjoint(run.ownTables(), pipeline.ownTables());
+        return !run.recorded() || !Collections.disjoint(run.tellingTables(), pipeline.tellingTables());
     }
 }

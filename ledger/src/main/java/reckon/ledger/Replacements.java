@@ -42,7 +42,10 @@ public final class Replacements {
         }
         RunProfile replaced = line.getFirst().profile();
         if (replaced.recorded() && profile.recorded()) {
-            Optional<Refused> unfit = unlessTablesFit(key, replaced.tables(), profile);
+            Optional<Refused> unfit = unlessTablesFit(
+                    key,
+                    replaced.tables().equals(profile.tables()) ? replaced.tables() : replaced.tellingTables(),
+                    profile);
             if (unfit.isPresent()) {
                 return unfit;
             }
@@ -67,7 +70,7 @@ public final class Replacements {
 
     /** @param tables of the run that is to be replaced */
     public static Optional<Refused> unlessTablesFit(String key, List<String> tables, RunProfile profile) {
-        return Collections.disjoint(tables, tables.equals(profile.tables()) ? tables : profile.ownTables())
+        return Collections.disjoint(tables, tables.equals(profile.tables()) ? tables : profile.tellingTables())
                 ? Optional.of(new Refused(
                         Reason.INVALID,
                         "Run '%s' has the tables %s, and this pipeline writes none of them, so it cannot replace that run. Check the key."

@@ -5,6 +5,7 @@ import java.util.Set;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.plan.NewSeries;
+import reckon.plan.Project;
 
 /** The rules by which an operator sets where a series stands. */
 record SeriesMoves(Book book) {
@@ -30,6 +31,11 @@ record SeriesMoves(Book book) {
         }
         if (standing < 0) {
             String project = book.ownerOf(name);
+            Optional<String> tooLong = NewSeries.unlessShort(
+                    name.substring(Project.prefixOf(project).length()));
+            if (tooLong.isPresent()) {
+                return new Refused(Reason.INVALID, tooLong.get());
+            }
             Set<String> existing = book.committedSeriesIn(project).keySet();
             if (!existing.contains(name) && existing.size() >= NewSeries.mostIn(project)) {
                 return new Refused(Reason.INVALID, NewSeries.LIMITS + ", and there is no room for another");

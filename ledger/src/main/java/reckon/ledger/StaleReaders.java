@@ -34,6 +34,7 @@ final class StaleReaders {
                 ? Optional.empty()
                 : replaced(run, published)
                         .or(() -> stale(run, published))
+                        .or(() -> afterRetiredNight(run, published))
                         .map(message -> new Refused(Reason.INVALID, message));
     }
 
@@ -78,6 +79,14 @@ final class StaleReaders {
                         """
                         Run '%s', which this one reads by its key, was replaced by '%s'%s. Read that one instead. To read the \
                         replaced one, as a credit note does, submit this run again with --read-replaced.""".formatted(named.key(), published.standingFor(named).key(), isMeant ? " meanwhile" : ""));
+    }
+
+    private static Optional<String> afterRetiredNight(Run run, PublishedRuns published) {
+        return run.profile().replaces() == null || run.profile().use().waivers().allowStale()
+                ? Optional.empty()
+                : published.stale().retiredNightBefore(run).map(night -> """
+                        This replacement carries a table on from run '%s', which is retired, so it would lack that night. Replace \
+                        that run first, from its own input. If this one needs nothing of it, give --allow-stale.""".formatted(night.key()));
     }
 
     private static Stream<Run> namedBy(Run run, PublishedRuns published) {

@@ -87,7 +87,9 @@ public final class StaleTables {
 
         /** Whether it must not start before a stale table is repaired. No two repairs wait for each other. */
         boolean waitsFor(Outdated table) {
-            return !(table.fault.cameRound && isOfFirstRound())
+            // A new run is not shown a retired one, but a replacement would lack what its predecessor had of it.
+            return (replaced != null || table.run.retention() == Retention.KEPT)
+                    && !(table.fault.cameRound && isOfFirstRound())
                     && provenanceOf(run).readings().stream()
                             .anyMatch(reading -> isShown(reading, table)
                                     && (mayHaveRows(reading, table) ? !comesRound(table) : !trustsBounds(table)));
@@ -170,10 +172,10 @@ public final class StaleTables {
     /** By the table's name. */
     private final Map<String, List<Outdated>> outdated = new HashMap<>();
 
-    /** Of the runs that stand and have their files, by key, in the order in which to replace them. */
+    /** Of the runs that stand, retired ones too, by key, in the order in which to replace them. */
     private final SequencedMap<String, List<Outdated>> stale = new LinkedHashMap<>();
 
-    /** The stale tables with those of retired runs. Their bounds rule nothing out. */
+    /** The same tables. Their bounds rule nothing out. */
     private final Map<Table, Fault> doubts = new HashMap<>();
 
     /** The tables whose bounds have spared a reader. */
@@ -229,7 +231,9 @@ public final class StaleTables {
 
     /** The run's stale tables, sorted. None once it is replaced or retired. */
     public List<String> of(Run run) {
-        return Lists.map(stale.getOrDefault(run.key(), List.of()), Outdated::table);
+        return run.retention() == Retention.KEPT
+                ? Lists.map(stale.getOrDefault(run.key(), List.of()), Outdated::table)
+                : List.of();
     }
 
     /** The keys of the runs with a table that is stale because of this one, in the order in which to replace them. */
@@ -240,6 +244,13 @@ public final class StaleTables {
                 .map(table -> table.run.key())
                 .distinct()
                 .toList();
+    }
+
+    /** The night on which a replacement would carry its table on, if that is retired. */
+    Optional<Run> retiredNightBefore(Run run) {
+        return replacedBy(run)
+                .flatMap(replaced -> late.nightBefore(run, replaced))
+                .filter(night -> night.retention() != Retention.KEPT);
     }
 
     /** The turn in which a stale table of a run was last outdated. */
@@ -316,9 +327,7 @@ public final class StaleTables {
             outdated.computeIfAbsent(name, _ -> new ArrayList<>()).add(table);
             if (replacements.isEmpty() && accepted.getOrDefault(new Table(run.key(), name), 0L) < fault.since) {
                 doubts.put(new Table(run.key(), name), fault);
-                if (run.retention() == Retention.KEPT) {
-                    stale.computeIfAbsent(run.key(), _ -> new ArrayList<>()).add(table);
-                }
+                stale.computeIfAbsent(run.key(), _ -> new ArrayList<>()).add(table);
             }
         });
     }

@@ -23,6 +23,7 @@ import reckon.plan.index.Claims;
 import reckon.plan.index.IndexHistory;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.IndexUse;
+import reckon.plan.night.Night;
 import reckon.plan.published.Receipt;
 import reckon.plan.published.RunProfile;
 
@@ -113,7 +114,7 @@ class IndexRulesTest {
         skip("month-1", declares(day("2")), "month-*");
         bill("night-2", declares(day("2")));
         bill("month-2", declares(IDS));
-        refuse(declares(day("2")), "by 'night-2'");
+        ledger.assertRefused(ledger.admission("night-3", "night-3", true, declares(day("2"))), "by 'night-2'");
         refuse(profile("night-2", Waivers.NONE, IDS), "unique index days");
         refuse(profile(null, AGAIN), "does not declare");
     }
@@ -274,6 +275,25 @@ class IndexRulesTest {
         RunProfile ofTwoDates = profile("2027-03-31-run-2027-04-01", Waivers.NONE, day("2"));
         ledger.assertRefused(ledger.admission("2027-04-01-run-2027-04-02", "", true, ofTwoDates), "two months");
         bill("2027-03-31-run-2027-04-02", ofTwoDates);
+    }
+
+    @Test
+    void aWarningOfTheSameNameMakesNoPipelinesAlike() {
+        List<String> large = List.of("large");
+        bill("usage", new RunProfile(true, List.of("usage", "large"), List.of(), null));
+        List<String> fees = List.of("fees", "large");
+        refuse(new RunProfile(true, fees, List.of(), "usage").warningIn(large), "writes none of them");
+        assertThat(gaps(pipeline(fees, "FEE", IDS).warningIn(large), "ids")).isEmpty();
+        bill("usage-b", new RunProfile(true, List.of("usage", "large"), List.of(), "usage").warningIn(large));
+    }
+
+    @Test
+    void aNewIndexNeedsTheClaimsOfANightThatReadOnlyOtherRuns() {
+        Night withoutFiles = new Night("UTC", "", "", new TreeMap<>(), new TreeMap<>(), "");
+        bill(
+                "january",
+                new RunProfile(true, List.of("invoices"), List.of("load/rows/*.parquet"), null).billing(withoutFiles));
+        refuse(pipeline(List.of("invoices"), "FEB", IDS), "'january'");
     }
 
     @Test

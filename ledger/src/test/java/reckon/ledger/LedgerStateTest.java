@@ -156,6 +156,8 @@ class LedgerStateTest {
         apply(new Command.MarkPublished(run.id(), null));
         assertRefused(new Command.StartSeries("INV", 7), Reason.SERIES_EXISTS);
         assertRefused(new Command.StartSeries("OLD", -1), Reason.INVALID);
+        assertRefused(new Command.StartSeries("ä".repeat(101), 7), Reason.INVALID);
+        assertRefused(new Command.AdvanceSeries("A".repeat(201), 7), Reason.INVALID);
         apply(new Command.StartSeries("OLD", 7));
         assertThat(apply(new Command.StartSeries("OLD", 7))).isEqualTo(new Reply.Done());
         assertRefused(new Command.StartSeries("OLD", 8), Reason.SERIES_EXISTS);

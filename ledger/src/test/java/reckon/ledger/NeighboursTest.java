@@ -102,6 +102,25 @@ class NeighboursTest {
                 .contains("--run fees-1 --run fees-2 --run fees-3");
     }
 
+    @Test
+    void aTwinsSkipHoldsOnlyForThePipelinesOwnKeys() {
+        for (int day = 0; day < 3; day++) {
+            for (String region : List.of("north", "south")) {
+                run(region + "-" + day, "invoices", "", region);
+            }
+        }
+        assertThat(refused).containsExactly("south-0", "north-1");
+        RunProfile north = profile("other", "invoices", "", "north");
+        assertThat(refusalOf("rerun-south-0", north)).contains("'south-0'", "--for");
+        assertThat(refusalOf("fix-1", north)).contains("--for");
+
+        skipAsAdvised("--run south-*", north, "north-?", "fix-*");
+        run("fix-1", "invoices", "", "north");
+        run("north-3", "invoices", "", "north");
+        assertThat(refused).hasSize(2);
+        assertThat(refusalOf("north-rerun", north)).contains("'south-0'", "--for");
+    }
+
     private void run(String key, String tables, String series, String indexes) {
         RunProfile profile = profile(key, tables, series, indexes);
         String refusal = refusalOf(key, profile);
@@ -125,7 +144,7 @@ class NeighboursTest {
         return reply instanceof Reply.Refused refusal ? refusal.message() : "";
     }
 
-    private void skipAsAdvised(String refusal, RunProfile pipeline) {
+    private void skipAsAdvised(String refusal, RunProfile pipeline, String... forKeys) {
         String command =
                 Lists.filter(refusal.lines().toList(), NAME.asPredicate()).getLast();
         PublishedRuns published = ledger.view().published();
@@ -133,7 +152,8 @@ class NeighboursTest {
         NAME.matcher(command).results().map(found -> found.group(1)).forEach(name -> {
             IndexUse use = pipeline.use();
             String pattern = published.find(name).isPresent() ? null : name;
-            var scope = new Amendment.Scope(pattern, pipeline.tables(), use.series(), List.of(), use.declared());
+            var scope = new Amendment.Scope(
+                    pattern, pipeline.tables(), use.series(), List.of(), use.declared(), List.of(forKeys));
             Lists.filter(published.all(), run -> FilenameUtils.wildcardMatch(run.key(), name))
                     .forEach(run -> skips.addAll(published.indexes().skipsOf(run, scope)));
         });

@@ -244,8 +244,9 @@ class ReplicaTest {
     void errorThatIsCutInsideACharacterAndAVeryLongNameAreStored() {
         String error = "x" + "👍".repeat(4_000);
         String series = "Kiel".repeat(20_000);
-        Log log =
-                logOf(List.of(new Command.Refuse(new Refusal("night", 1, error)), new Command.StartSeries(series, 1)));
+        Log log = logOf(List.of(
+                new Command.Refuse(new Refusal("night", 1, error)),
+                new Command.Bind(new WarehouseMark("w", 1, 1), new TreeMap<>(Map.of(series, 1L)))));
         LedgerView restored = new Replica(log.replica.snapshot()).view();
         assertThat(restored.run("night").orElseThrow().result().error())
                 .startsWith("x👍")

@@ -15,6 +15,7 @@ public final class IndexRequests {
      * @param runs keys or patterns. Without any, nothing changes.
      * @param run one more of those
      * @param unverified whether to go on although a record that would prove the old input is gone
+     * @param forKeys patterns of the pipeline's own keys, for which alone a skip holds
      */
     public record Adopt(
             PipelineRequest pipeline,
@@ -23,9 +24,13 @@ public final class IndexRequests {
             @Nullable String run,
             @Nullable String from,
             boolean skip,
-            boolean unverified) {
+            boolean unverified,
+            List<String> forKeys) {
         public Adopt {
             runs = Objects.requireNonNullElse(runs, List.of());
+            forKeys = Objects.requireNonNullElse(forKeys, List.of());
+            require(skip || forKeys.isEmpty(), "--for goes with --skip");
+            require(forKeys.stream().allMatch(Objects::nonNull), "`for_keys` takes patterns of keys");
             require(pipeline != null, "the request needs a `pipeline`");
             require(from == null || !skip, "give either --from or --skip");
             require(

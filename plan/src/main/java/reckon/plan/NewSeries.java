@@ -54,10 +54,8 @@ public final class NewSeries {
         if (refusal != null || existing.contains(name) || !created.add(name)) {
             return;
         }
-        if (name.getBytes(StandardCharsets.UTF_8).length > MOST_NAME_BYTES) {
-            refusal = "The name of a series may have at most %d bytes, and '%s...' has more. Build it from a short id."
-                    .formatted(MOST_NAME_BYTES, name.substring(0, name.offsetByCodePoints(0, SHOWN_CHARACTERS)));
-        } else if (existing.size() + created.size() > most) {
+        refusal = unlessShort(name).orElse(null);
+        if (refusal == null && existing.size() + created.size() > most) {
             refusal = String.format(
                     Locale.ROOT,
                     "%s. There are %,d here, and the run would create too many more, such as '%s'. Give next_number fewer names, such as one for each year.",
@@ -65,6 +63,17 @@ public final class NewSeries {
                     existing.size(),
                     name);
         }
+    }
+
+    /** @param name of a new series, without its project */
+    public static Optional<String> unlessShort(String name) {
+        return name.getBytes(StandardCharsets.UTF_8).length <= MOST_NAME_BYTES
+                ? Optional.empty()
+                : Optional.of(
+                        "The name of a series may have at most %d bytes, and '%s...' has more. Build it from a short id."
+                                .formatted(
+                                        MOST_NAME_BYTES,
+                                        name.substring(0, name.offsetByCodePoints(0, SHOWN_CHARACTERS))));
     }
 
     public Optional<String> refusal() {

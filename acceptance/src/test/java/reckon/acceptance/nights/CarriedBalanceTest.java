@@ -120,6 +120,22 @@ class CarriedBalanceTest {
     }
 
     @Test
+    void noRepairPassesOverARetiredNight() {
+        nights(3);
+        List.of("night-1", "night-2").forEach(office::retire);
+        assertThat(office.refusal("night-3-b", NIGHT, "variables", variables(3, 10), "replaces", key("night-3")))
+                .contains(key("night-2"), "retired");
+
+        correct("night-1-b", "night-1", 1);
+        assertThat(office.refusal("night-4", NIGHT, "variables", variables(4, 100)))
+                .containsSubsequence(key("night-2"), key("night-3"));
+        for (int n : List.of(2, 3)) {
+            office.publish("night-" + n + "-b", NIGHT, "variables", variables(n, 100), "replaces", key("night-" + n));
+        }
+        assertThat(balanceAfter(4)).containsExactly("4,310.00");
+    }
+
+    @Test
     void aCorrectedRollUpGoesStaleWithANightThatCameAfterTheFirst() {
         nights(1);
         office.publish("sum", ROLL_UP);

@@ -29,6 +29,7 @@ import reckon.plan.night.InputRecord;
 import reckon.plan.night.Night;
 import reckon.plan.published.RunProfile;
 import reckon.s3.S3Address;
+import reckon.sql.script.Script;
 import reckon.warehouse.Warehouse;
 
 /** Compares a submission's files with those of its key's run. Its methods block. */
@@ -39,10 +40,11 @@ record Repeats(Majority majority, Warehouse warehouse, InputVersions versions, B
         PublishedRuns published =
                 majority.read(view -> view.published(submission.request().project()));
         RunProfile profile = billing.profile(published
-                .find(submission.key())
-                .filter(run -> run.profile().night() == null)
-                .map(_ -> RunDigest.ofFirstRelease(billing, versions.input()))
-                .orElse(""));
+                        .find(submission.key())
+                        .filter(run -> run.profile().night() == null)
+                        .map(_ -> RunDigest.ofFirstRelease(billing, versions.input()))
+                        .orElse(""))
+                .warningIn(Script.namedChecks(billing.request().sql(), true));
         requireTablesOfFormer(profile, published);
         String key = submission.keyAmong(published);
         if (profile.replaces() != null && key != null && published.find(key).isEmpty()) {

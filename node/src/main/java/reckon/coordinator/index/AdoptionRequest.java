@@ -130,7 +130,8 @@ final class AdoptionRequest {
                 declared.tables(),
                 fullNames(declared.series()),
                 fullNames(declared.seriesPrefixes()),
-                List.copyOf(declared.indexes().keySet()));
+                List.copyOf(declared.indexes().keySet()),
+                wish.forKeys());
         before.find(name)
                 .filter(run -> before.indexes().needsAPattern(run, scope.indexes()))
                 .ifPresent(run -> {

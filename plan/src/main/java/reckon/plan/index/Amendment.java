@@ -67,13 +67,28 @@ public sealed interface Amendment {
      *
      * @param pattern by which the operator named the run; null if it was by its key
      * @param indexes sorted
+     * @param forKeys patterns of the keys for which the skip holds; empty if the operator gave none, and up to stored format 9
      */
     record Scope(
             @Nullable String pattern,
             List<String> tables,
             List<String> series,
             List<String> seriesPrefixes,
-            List<String> indexes) {}
+            List<String> indexes,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> forKeys) {
+        public Scope {
+            forKeys = Objects.requireNonNullElse(forKeys, List.of());
+        }
+
+        public Scope(
+                @Nullable String pattern,
+                List<String> tables,
+                List<String> series,
+                List<String> seriesPrefixes,
+                List<String> indexes) {
+            this(pattern, tables, series, seriesPrefixes, indexes, List.of());
+        }
+    }
 
     /** The run's claims no longer count. */
     record Forgotten(String run, String index) implements Amendment {}

@@ -26,6 +26,7 @@ import reckon.plan.night.Night;
  * @param contents of its tables, from the commit on; empty up to stored format 4
  * @param provenance null up to stored format 7, and while the run has no plan
  * @param project it meets only the runs of this one; {@link Project#NONE} up to stored format 8
+ * @param warnings those of its tables that are the rows of {@code WARN} checks; empty up to stored format 9
  */
 public record RunProfile(
         boolean recorded,
@@ -36,7 +37,8 @@ public record RunProfile(
         @Nullable IndexUse indexes,
         List<TableOutline> contents,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Provenance provenance,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) String project) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) String project,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {
     public static final RunProfile UNRECORDED = new RunProfile(false, List.of(), List.of(), null);
 
     /** The table of the rows that {@code store_rejects} has left out. */
@@ -44,6 +46,7 @@ public record RunProfile(
 
     public RunProfile {
         contents = Objects.requireNonNullElse(contents, List.of());
+        warnings = Objects.requireNonNullElse(warnings, List.of());
         project = Objects.requireNonNullElse(project, Project.NONE);
     }
 
@@ -54,7 +57,7 @@ public record RunProfile(
             @Nullable String replaces,
             @Nullable Night night,
             @Nullable IndexUse indexes) {
-        this(recorded, tables, reads, replaces, night, indexes, List.of(), null, Project.NONE);
+        this(recorded, tables, reads, replaces, night, indexes, List.of(), null, Project.NONE, List.of());
     }
 
     public RunProfile(boolean recorded, List<String> tables, List<String> reads, @Nullable String replaces) {
@@ -62,15 +65,20 @@ public record RunProfile(
     }
 
     public RunProfile billing(@Nullable Night billed) {
-        return new RunProfile(recorded, tables, reads, replaces, billed, indexes, contents, provenance, project);
+        return new RunProfile(
+                recorded, tables, reads, replaces, billed, indexes, contents, provenance, project, warnings);
     }
 
     public RunProfile in(String owner) {
-        return new RunProfile(recorded, tables, reads, replaces, night, indexes, contents, provenance, owner);
+        return new RunProfile(recorded, tables, reads, replaces, night, indexes, contents, provenance, owner, warnings);
     }
 
     public RunProfile with(Provenance known) {
-        return new RunProfile(recorded, tables, reads, replaces, night, indexes, contents, known, project);
+        return new RunProfile(recorded, tables, reads, replaces, night, indexes, contents, known, project, warnings);
+    }
+
+    public RunProfile warningIn(List<String> checks) {
+        return new RunProfile(recorded, tables, reads, replaces, night, indexes, contents, provenance, project, checks);
     }
 
     public RunProfile inTurn(long number) {
@@ -83,7 +91,8 @@ public record RunProfile(
                 indexes == null ? null : indexes.inTurn(number),
                 contents,
                 provenance,
-                project);
+                project,
+                warnings);
     }
 
     /** With the claims and the contents that these files of the run hold. */
@@ -101,7 +110,8 @@ public record RunProfile(
                 indexes == null ? null : indexes.writtenAs(files),
                 outlines,
                 provenance,
-                project);
+                project,
+                warnings);
     }
 
     /** Whether two executions of a run have left the same claims and contents. */
@@ -109,7 +119,12 @@ public record RunProfile(
         return use().claims().equals(other.use().claims()) && contents.equals(other.contents);
     }
 
-    /** Without the one that Reckon adds, which tells nothing of a pipeline. */
+    /** Those by which its pipeline can be told. Any pipeline may have rejects, or a check of the same name. */
+    public List<String> tellingTables() {
+        return Lists.filter(ownTables(), name -> !warnings.contains(name));
+    }
+
+    /** Without the one that Reckon adds. */
     public List<String> ownTables() {
         return Lists.filter(tables, name -> !name.equals(REJECTS_TABLE));
     }
@@ -117,7 +132,16 @@ public record RunProfile(
     /** For a run that the leader submits itself. */
     public RunProfile buildingClaims() {
         return new RunProfile(
-                recorded, tables, reads, replaces, night, use().buildingClaims(), contents, provenance, project);
+                recorded,
+                tables,
+                reads,
+                replaces,
+                night,
+                use().buildingClaims(),
+                contents,
+                provenance,
+                project,
+                warnings);
     }
 
     public IndexUse use() {

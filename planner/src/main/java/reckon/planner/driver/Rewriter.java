@@ -39,6 +39,7 @@ import reckon.planner.rewrite.join.RankBeforeJoin;
 import reckon.planner.rewrite.join.SimplifyJoins;
 import reckon.planner.rewrite.join.SinkSemiJoins;
 import reckon.planner.rewrite.numbering.CheckGaps;
+import reckon.planner.rewrite.numbering.CheckRepeats;
 import reckon.planner.rewrite.view.DropUnreadViews;
 import reckon.planner.rewrite.view.InlineViews;
 import reckon.planner.rewrite.view.IsolateChoices;
@@ -129,6 +130,7 @@ public final class Rewriter {
         run(IsolateChoices::apply);
         run(DedupFromRowNumber::apply);
         if (!context.options.allowGaps()) {
+            run(CheckRepeats::apply);
             run(CheckGaps::apply);
         }
         run(ExactStatistics::apply);

@@ -16,6 +16,7 @@ import reckon.sql.text.Token;
  * What a pipeline's text alone tells of it, for an operator who has no input at hand.
  *
  * @param indexes the names of each one's columns
+ * @param tables without those of {@code WARN} checks
  * @param series those that it names by a plain string
  * @param seriesPrefixes for each of the others, the string that it starts with, which may be empty
  */
@@ -48,10 +49,15 @@ public record Declarations(
                 calls,
                 at -> file.at(at + 2).kind() == Token.Kind.STRING
                         && file.at(at + 3).is(","));
+        List<String> warnings = Script.namedChecks(sql, true);
         return new Declarations(
                 indexes,
                 indexedTables,
-                Lists.map(Lists.filter(statements, each -> each.kind() == Definition.Kind.TABLE), Definition::name),
+                Lists.map(
+                        Lists.filter(
+                                statements,
+                                each -> each.kind() == Definition.Kind.TABLE && !warnings.contains(each.name())),
+                        Definition::name),
                 Lists.map(plain, at -> file.at(at + 2).text()),
                 Lists.map(
                         Lists.filter(calls, at -> !plain.contains(at)),

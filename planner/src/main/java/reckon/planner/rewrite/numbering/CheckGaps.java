@@ -44,19 +44,15 @@ public final class CheckGaps {
     }
 
     public static Pipeline apply(Pipeline pipeline, Context context) {
-        List<Rel> numberings = pipeline.steps().stream()
-                .flatMap(step -> step.body().operators())
-                .filter(Rel.Numbering.class::isInstance)
-                .toList();
         Pipeline checked = pipeline;
-        for (Rel numbering : numberings) {
-            checked = new CheckGaps(context, (Rel.Numbering) numbering).check(checked);
+        for (Rel.Numbering numbering : NumberTrail.numberingsOf(pipeline)) {
+            checked = new CheckGaps(context, numbering).check(checked);
         }
         return checked;
     }
 
     private Pipeline check(Pipeline pipeline) {
-        NumberTrail trail = new NumberTrail(numbering.id(), context.columns);
+        NumberTrail trail = new NumberTrail(numbering.id(), context.columns, _ -> true);
         for (Step step : pipeline.steps()) {
             Context.Site site = context.new Site(step, steps);
             Tagged tagged = trail.follow(step.body(), rows -> {

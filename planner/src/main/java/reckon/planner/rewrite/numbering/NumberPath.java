@@ -16,16 +16,29 @@ import reckon.planner.rewrite.numbering.NumberTags.Verdict;
  * @param collected whether an aggregate has put several numbers into one value
  * @param complete whether no numbered row can have been lost on the way
  */
-record NumberPath(Column tag, List<Place> places, boolean collected, boolean complete) {
+record NumberPath(Column tag, List<Place> places, boolean collected, boolean complete, Copies copies) {
+    /** By what a numbered row may have become several. */
+    enum Copies {
+        NONE,
+        /** A join with other input, which may match twice by mistake. */
+        MATCHES,
+        /** What is meant to: {@code unnest}, a union, or a join with the row's own lines or with constants. */
+        LINES
+    }
+
+    NumberPath copiedBy(Copies more) {
+        return new NumberPath(tag, places, collected, complete, more.compareTo(copies) > 0 ? more : copies);
+    }
+
     /** @param plain whether it is the number itself, or the very list or text into which numbers were collected */
     record Place(Column column, Column shadow, boolean plain) {}
 
     NumberPath lossy() {
-        return new NumberPath(tag, places, collected, false);
+        return new NumberPath(tag, places, collected, false, copies);
     }
 
     NumberPath at(Column newTag, List<Place> newPlaces) {
-        return new NumberPath(newTag, newPlaces, collected, complete);
+        return new NumberPath(newTag, newPlaces, collected, complete, copies);
     }
 
     NumberPath alsoAt(List<Place> more) {

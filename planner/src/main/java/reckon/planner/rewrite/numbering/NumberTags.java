@@ -100,6 +100,11 @@ final class NumberTags {
         return Expr.call("concat", Type.VARCHAR, number.ref(), text(" "), Expr.call("hex", Type.VARCHAR, series.ref()));
     }
 
+    /** As "17 of series INV". */
+    static Expr describe(Expr tag) {
+        return sql("concat(#, ' of series ', decode(unhex(#)))", Type.VARCHAR, numberOf(tag), part(tag, " ", 2));
+    }
+
     /** Of the plain number, which can look like no other. */
     static Expr plainSighting(Expr tag) {
         return new Verdict(numberOf(tag), tag, tag, numberOf(tag)).sighting();

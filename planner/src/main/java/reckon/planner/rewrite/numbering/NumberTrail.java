@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import reckon.plan.AggregateCall;
@@ -16,11 +17,13 @@ import reckon.plan.Column;
 import reckon.plan.ColumnFactory;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
+import reckon.plan.Pipeline;
 import reckon.plan.Rel;
 import reckon.plan.Type;
 import reckon.plan.WindowCall;
 import reckon.planner.rewrite.Extension;
 import reckon.planner.rewrite.Rels;
+import reckon.planner.rewrite.numbering.NumberPath.Copies;
 import reckon.planner.rewrite.numbering.NumberPath.Place;
 
 /** Carries the numbers of one call of next_number beside their rows, through all later operators. */
@@ -45,11 +48,22 @@ final class NumberTrail {
 
     private final int numberingId;
     private final ColumnFactory columns;
+    private final Predicate<Rel> hasLines;
     private final Map<String, List<NumberPath>> pathsOfSteps = new HashMap<>();
 
-    NumberTrail(int numberingId, ColumnFactory columns) {
+    /** @param hasLines of a join's other side, whether it is meant to match a numbered row several times */
+    NumberTrail(int numberingId, ColumnFactory columns, Predicate<Rel> hasLines) {
+        this.hasLines = hasLines;
         this.numberingId = numberingId;
         this.columns = columns;
+    }
+
+    static List<Rel.Numbering> numberingsOf(Pipeline pipeline) {
+        return pipeline.steps().stream()
+                .flatMap(step -> step.body().operators())
+                .filter(Rel.Numbering.class::isInstance)
+                .map(Rel.Numbering.class::cast)
+                .toList();
     }
 
     /** Later readers of the step continue its paths. */
@@ -103,7 +117,8 @@ final class NumberTrail {
                         List.of(
                                 new Assignment(tag, NumberTags.of(numbering.result(), numbering.series())),
                                 new Assignment(next, higher))),
-                List.of(new NumberPath(tag, List.of(new Place(numbering.result(), next, true)), false, true)));
+                List.of(new NumberPath(
+                        tag, List.of(new Place(numbering.result(), next, true)), false, true, Copies.NONE)));
     }
 
     /** Opaque SQL may say {@code SELECT *}, so it must not see a tag. */
@@ -145,15 +160,24 @@ final class NumberTrail {
         return paths;
     }
 
-    private static Tagged join(Rel.Join join, List<NumberPath> left, List<NumberPath> right) {
+    private Tagged join(Rel.Join join, List<NumberPath> left, List<NumberPath> right) {
         List<NumberPath> paths = switch (join.kind()) {
-            case FULL -> Lists.join(left, right);
-            case LEFT, SINGLE -> Lists.join(left, lossy(right));
-            case INNER -> lossy(Lists.join(left, right));
+            case FULL -> Lists.join(matched(left, join.right()), matched(right, join.left()));
+            case LEFT -> Lists.join(matched(left, join.right()), lossy(matched(right, join.left())));
+            case SINGLE -> Lists.join(left, lossy(matched(right, join.left())));
+            case INNER -> lossy(Lists.join(matched(left, join.right()), matched(right, join.left())));
             case MARK -> left;
             case SEMI, ANTI -> lossy(left);
         };
         return new Tagged(join, paths);
+    }
+
+    private List<NumberPath> matched(List<NumberPath> paths, Rel other) {
+        return Lists.map(paths, path -> path.copiedBy(hasLines.test(other) ? Copies.LINES : Copies.MATCHES));
+    }
+
+    private static List<NumberPath> asLines(List<NumberPath> paths) {
+        return Lists.map(paths, path -> path.copiedBy(Copies.LINES));
     }
 
     /** A key stands for one of its group's numbers. A call's values are judged before it, and its result afterwards. */
@@ -191,7 +215,7 @@ final class NumberTrail {
                     List<Expr> arguments = collects ? List.of(sightings, NumberTags.SEPARATOR) : List.of(sightings);
                     calls.add(new AggregateCall(
                             newTag(), collects ? "string_agg" : "min", arguments, false, call.filter(), List.of()));
-                    paths.add(new NumberPath(calls.getLast().result(), List.of(result), true, false));
+                    paths.add(new NumberPath(calls.getLast().result(), List.of(result), true, false, Copies.LINES));
                 });
             }
         }
@@ -225,7 +249,7 @@ final class NumberTrail {
         Shadows shadows = new Shadows(arriving, columns);
         List<Assignment> lists = new ArrayList<>(unnest.lists());
         List<NumberPath> paths = new ArrayList<>();
-        for (NumberPath path : lossy(arriving)) {
+        for (NumberPath path : lossy(asLines(arriving))) {
             List<Place> elements = new ArrayList<>();
             for (Assignment list : unnest.lists()) {
                 List<Place> own = shadows.places(path, List.of(list), shadow -> lists.add(beside(list, shadow)));
@@ -260,7 +284,7 @@ final class NumberTrail {
         List<Map<Column, Expr>> byBranch = new ArrayList<>();
         for (int i = 0; i < branches.size(); i++) {
             Map<Column, Expr> values = new HashMap<>();
-            for (NumberPath path : branches.get(i).paths()) {
+            for (NumberPath path : asLines(branches.get(i).paths())) {
                 List<Place> places = new ArrayList<>();
                 for (Assignment each : Rels.assignments(union, originals.get(i))) {
                     path.placeOf(each.value()).ifPresent(own -> {
