@@ -19,6 +19,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 ## SQL and its values
 
 - [Exact cents](exact-cents.md)
+- [Fractions in the bound plan](fractions-in-the-plan.md)
 - [Functions of time where the clocks change](changes-of-offset.md)
 - [Binding in a process of its own](binding-in-a-process.md)
 - [Keeping DuckDB's wrong answers out](duckdb-faults.md)

@@ -1,5 +1,7 @@
 # Exact cents
 
+Since 0.19.0 [the bound plan carries the fractions](fractions-in-the-plan.md), and the text edit that this entry describes is gone.
+
 ## The problem
 
 DuckDB's `/` casts DECIMALs and integers to DOUBLE. 61.98 / 0.8 is exactly 77.475, the DOUBLE quotient is 77.47499999999999, and `round` billed

@@ -79,7 +79,7 @@ class AsReleasedTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             round_even(x, 2)                              | 68.52
             round((x * 0 + 452.5) * 19 / 100, 2)          | 85.98
-            round(452.50 * 19 / 100, 2)                   | 85.98
+            round(inexact(452.50 * 19 / 100), 2)          | 85.98
             round((x * 0 - 400.01) / 2, 2)                | -200.01
             list_transform([x * 0 + 400.01, NULL], lambda v: round(v / 2, 2)) | [200.01, NULL]
             coalesce(try(sqrt(-x)), try(ln(x * 0)), try(acos(x)), try(log(1, x)), 7) | 7.0

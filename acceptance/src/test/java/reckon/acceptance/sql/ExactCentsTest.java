@@ -32,10 +32,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.Lists;
+import reckon.plan.ReckonException;
 import reckon.plan.Rel;
 import reckon.sql.reference.ReferenceRun;
 
-/** Rounded formulas against fractions of BigDecimals. Each query is planned, runs whole, and is given to the reference run. */
+/** Rounded formulas against fractions of BigDecimals. Each query is planned and given to the reference run. As a whole statement it is exact too, or refused. */
 class ExactCentsTest {
     private static final int ROWS = 3_000;
     private static final int GROUP = 6;
@@ -61,36 +62,6 @@ class ExactCentsTest {
     private static Path references;
 
     private record Rounding(String sql, int digits, RoundingMode mode) {}
-
-    private record Ratio(BigDecimal above, BigDecimal below) {
-        static Ratio of(Object number) {
-            return new Ratio(new BigDecimal(number.toString()), BigDecimal.ONE);
-        }
-
-        Ratio plus(Ratio other) {
-            return new Ratio(above.multiply(other.below).add(other.above.multiply(below)), below.multiply(other.below));
-        }
-
-        Ratio minus(Ratio other) {
-            return plus(other.times(of(-1)));
-        }
-
-        Ratio times(Ratio other) {
-            return new Ratio(above.multiply(other.above), below.multiply(other.below));
-        }
-
-        Ratio over(Ratio other) {
-            return times(new Ratio(other.below, other.above));
-        }
-
-        int sign() {
-            return above.signum() * below.signum();
-        }
-
-        BigDecimal rounded(int digits, RoundingMode mode) {
-            return above.divide(below, digits, mode);
-        }
-    }
 
     private record Line(int id, Ratio a, Ratio b, Ratio n, Ratio huge) {
         Ratio sum() {
@@ -125,7 +96,7 @@ class ExactCentsTest {
         }
         String rows = LINES.stream()
                 .map(line -> "(%d, '%s', '%s', %s, '%s')"
-                        .formatted(line.id, line.a.above, line.b.above, line.n.above, line.huge.above))
+                        .formatted(line.id, line.a.above(), line.b.above(), line.n.above(), line.huge.above()))
                 .collect(Collectors.joining(","));
         engine.write("lines", 3, """
                 SELECT id, id // %d AS g, a::DECIMAL(12, 2) AS a, b::DECIMAL(6, 4) AS b, n, huge::DECIMAL(38, 2) AS huge
@@ -341,11 +312,18 @@ class ExactCentsTest {
 
     private static List<Path> outputs(String before, String query) throws IOException {
         String sql = before + "\nCREATE TABLE result AS " + query;
-        InProcess.Run whole = engine.run(sql + " LIMIT 100 PERCENT", InProcess.OPTIONS);
-        assertThat(whole.uses(Rel.Opaque.class)).isTrue();
         Path reference = Files.createTempDirectory(references, "reference");
         ReferenceRun.of(engine.input(), Map.of(), Map.of()).run("test.sql", sql, reference);
-        return List.of(engine.run(sql, InProcess.OPTIONS).output(), whole.output(), reference);
+        List<Path> outputs =
+                new ArrayList<>(List.of(engine.run(sql, InProcess.OPTIONS).output(), reference));
+        try {
+            InProcess.Run whole = engine.run(sql + " LIMIT 100 PERCENT", InProcess.OPTIONS);
+            assertThat(whole.uses(Rel.Opaque.class)).isTrue();
+            outputs.add(whole.output());
+        } catch (ReckonException refusal) {
+            assertThat(refusal).hasMessageContaining("runs whole");
+        }
+        return outputs;
     }
 
     /** The tax in a gross 0.03 is 0.005, which DOUBLEs miss by more than a single quotient could. */
@@ -383,7 +361,7 @@ class ExactCentsTest {
             | round(gross - gross // 1.2, 2), round(nought // 7 + sum(gross) - sum(gross) // 1.2, 2) FROM one GROUP BY round(gross - gross // 1.2, 2), nought // 7 | 0.01,0.01
             | round(gross - gross // r, 2), whole FROM (SELECT gross, 1.2 AS r FROM one), (SELECT round(gross - gross // r, 2) AS whole FROM (SELECT 7 AS gross, 2 AS r)) | 0.01,4
             | ([gross - gross / 1.2]::DECIMAL(9, 2)[])[1], CAST([[1, gross - gross / 1.2], NULL] AS DECIMAL(9, 2)[][])[1][2], ({'w': word, tax: [gross - gross / 1.2]}::STRUCT(w VARCHAR, tax DECIMAL(9, 2)[1])).tax[1] | 0.01,0.01,0.01
-            | gross - gross / 1.2 AS tax, TRY_CAST(list_value(price / gross, tax) AS DECIMAL(4, 2)[])::VARCHAR, ([x - x / 1.2 FOR x, i IN [gross]]::DECIMAL(9, 2)[])[1] | 0.0049999999999999975,[NULL, 0.01],0.01
+            | gross - gross / 1.2 AS tax, TRY_CAST(list_value(price / gross, tax) AS DECIMAL(4, 2)[])::VARCHAR, [(x - x / 1.2)::DECIMAL(9, 2) FOR x, i IN [gross]][1] | 0.0049999999999999975,[NULL, 0.01],0.01
             | round(gross - gross / 1.2, 2), typeof(r) FROM one, (SELECT round(gross - gross / 1.2, 2) r FROM (SELECT 1::FLOAT gross)) GROUP BY round(gross - gross / 1.2, 2), r | 0.01,FLOAT
             | round(one.gross - one.gross / 1.2, 2), round(f.gross - f.gross / 1.2, 2) FROM one, (SELECT 1::FLOAT gross) f | 0.01,0.17
             | round(sum(gross - gross / 1.2), 2), round(avg(gross - gross / 1.2), 2), round(max(gross - gross / 1.2), 2), min(gross - gross / 1.2)::DECIMAL(4, 2) | 0.01,0.01,0.01,0.01

@@ -107,7 +107,7 @@ class ShownNumbersTest {
                 "concat(n, entity)",
                 "printf('%d%s%d', n, '-', 0)",
                 "printf('%d%%0', n)",
-                "printf('%06d%*.2f', n, 10, k / 2)",
+                "printf('%06d%*.2f', n, 10, round(k / 2, 2))",
                 "printf('D' || k || '-%d%s', n, '/7')",
                 "printf('%06d%s', n, left(uuid()::VARCHAR, 0))",
                 "replace(replace('{n}-{z}', '{n}', printf('%03d', n)), '{z}', '00')",

@@ -2,6 +2,7 @@ package reckon.sql.bind;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.plan.Assignment;
@@ -37,7 +38,11 @@ import reckon.sql.text.Token;
 import reckon.sql.write.ExprWriter;
 import tools.jackson.databind.JsonNode;
 
-/** Wraps a statement that our operators cannot express, to run whole on one worker. */
+/**
+ * Wraps a statement that our operators cannot express, to run whole on one worker.
+ *
+ * @param plans gets the plan of each, by its operator's last column
+ */
 record OpaqueStatement(
         Context context,
         Tables tables,
@@ -45,7 +50,8 @@ record OpaqueStatement(
         ComparedTexts compared,
         Session strict,
         Session plain,
-        BindSettings settings) {
+        BindSettings settings,
+        Map<Column, JsonNode> plans) {
     /** @param sources the edits that put stand-ins in place of the statement's files */
     Relation wrap(Definition definition, List<Fragment.Edit> sources, JsonNode plan, String construct) {
         List<JsonNode> nodes = Nodes.all(plan);
@@ -96,6 +102,7 @@ record OpaqueStatement(
         Rel opaque = new Rel.Opaque(
                 sql, names, inputs, Lists.join(slots, List.of(position)), makesChoice, "it has " + construct);
         checkRunsAlone(opaque, construct);
+        plans.put(position, plan);
         return new Relation(opaque, slots, sorts ? List.of(SortKey.ascending(position)) : List.of());
     }
 

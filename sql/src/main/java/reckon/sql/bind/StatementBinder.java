@@ -2,7 +2,9 @@ package reckon.sql.bind;
 
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import reckon.plan.Column;
@@ -31,6 +33,7 @@ import reckon.sql.dialect.ReleasedCalls;
 import reckon.sql.index.IndexStatement;
 import reckon.sql.index.KeyOrigins;
 import reckon.sql.lower.Clock;
+import reckon.sql.lower.ConstantQuotients;
 import reckon.sql.lower.Constants;
 import reckon.sql.lower.Context;
 import reckon.sql.lower.ExprReader;
@@ -64,6 +67,7 @@ final class StatementBinder {
     private final boolean mentionsError;
     private final Checks checks = new Checks();
     private final List<UniqueIndex> indexes = new ArrayList<>();
+    private final Map<Column, JsonNode> wholePlans = new HashMap<>();
     private final Mends mends;
     private final StatementSteps accepted;
     private final ReleasedCalls releasedCalls = new ReleasedCalls();
@@ -92,7 +96,8 @@ final class StatementBinder {
         this.compared = new ComparedTexts(
                 session, context, () -> tables.sources().stream().anyMatch(Source::guessesIntegers));
         this.mentionsError = Definition.mentionedIn(definitions).contains("error");
-        OpaqueStatement opaque = new OpaqueStatement(context, tables, names, compared, session, plain, settings);
+        OpaqueStatement opaque =
+                new OpaqueStatement(context, tables, names, compared, session, plain, settings, wholePlans);
         this.accepted = new StatementSteps(context, tables, names, compared, session, opaque, rebinding);
         this.mends = new Mends(session, this::plan, macro -> releasedCalls.defineWithTwin(macro, this::defineMacro));
         session.setVariables(Variables.asSpelled(settings.variables(), definitions));
@@ -107,7 +112,9 @@ final class StatementBinder {
         if (steps.all().stream().allMatch(step -> step.role() == Role.VIEW)) {
             throw new Refusal("the pipeline has no output; write one with CREATE TABLE name AS SELECT ...");
         }
-        return new Pipeline(tables.sources(), steps.all(), context.columns().nextId(), List.copyOf(indexes), claimed);
+        Pipeline bound =
+                new Pipeline(tables.sources(), steps.all(), context.columns().nextId(), List.copyOf(indexes), claimed);
+        return ExactPipeline.of(bound, context, wholePlans);
     }
 
     void bind(Definition written) {
@@ -262,9 +269,11 @@ final class StatementBinder {
             String written = definition.select(query);
             String guarded = TimeGuards.withWholeUnits(written);
             session.parseAhead(guarded, side);
-            JsonNode plan = session.plan(written, definition.body().line());
+            ConstantQuotients quotients = new ConstantQuotients(session, plain);
+            JsonNode plan = quotients.plan(written, definition.body().line());
             if (!guarded.equals(written)) {
-                plan = withNamesOf(plan, session.plan(guarded, definition.body().line()));
+                plan = withNamesOf(
+                        plan, quotients.plan(guarded, definition.body().line()));
             }
             compared.guard(plan, guarded);
             return plan;

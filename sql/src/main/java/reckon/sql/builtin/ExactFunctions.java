@@ -14,8 +14,10 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import reckon.sql.NativeCalls;
 import reckon.sql.exact.Amount;
+import reckon.sql.exact.AmountText;
 import reckon.sql.exact.Program;
 
 /**
@@ -24,12 +26,18 @@ import reckon.sql.exact.Program;
  */
 public enum ExactFunctions {
     DOUBLE("exact double", 11),
-    /** A BLOB, which carries an amount through CASE or coalesce to be an operand again. */
-    FRACTION("exact fraction", 18),
+    /** An {@link AmountText}, which can be an operand again. Several, with spaces between them, stand for their sum. */
+    FRACTION("exact fraction", 17),
     /** A HUGEINT. What does not fit raises. */
     UNITS("exact whole", 16),
     /** A HUGEINT, or NULL. */
     TRIED_UNITS("exact tried whole", 16);
+
+    /** Rounds one quotient exactly, also where no plan carries fractions. Its last argument names another rounding. */
+    static final String ROUND_QUOTIENT = """
+            CREATE MACRO round_quotient(a, b, digits) AS "exact double"('? ? / ? round', +a, +b, CAST(digits AS INTEGER)), \
+            (a, b, digits, rounding) AS "exact double"('? ? / ? ' || CASE WHEN rounding IN ('round', 'round_even', 'ceil', 'floor', 'trunc') \
+            THEN rounding END, +a, +b, CAST(digits AS INTEGER))""";
 
     private static final int FLOAT = 10;
     private static final int SQL_NULL = 36;
@@ -89,11 +97,13 @@ public enum ExactFunctions {
                     MEMORY.set(JAVA_DOUBLE, results + (long) row * Double.BYTES, value.toDouble());
                 } else if (this == FRACTION) {
                     ScalarApi.VECTOR_ASSIGN_STRING_ELEMENT.call(
-                            output, row, arena.allocateFrom(value.text()).address());
+                            output,
+                            row,
+                            arena.allocateFrom(AmountText.of(value)).address());
                 } else if (!units.set(row, value)) {
                     if (this == UNITS) {
                         throw new ArithmeticException("Could not cast value "
-                                + (Double.isFinite(value.toDouble()) ? "of more than 38 digits" : value.text())
+                                + (Double.isFinite(value.toDouble()) ? "of more than 38 digits" : value.toDouble())
                                 + " to an exact number, because it is out of range");
                     }
                     valid &= ~(1L << row);
@@ -103,7 +113,15 @@ public enum ExactFunctions {
         }
     }
 
-    /** A DOUBLE or a FLOAT comes only where one text stands for formulas of different types. */
+    private static Amount sumOf(String texts) {
+        return texts.indexOf(' ') < 0
+                ? AmountText.parse(texts)
+                : Stream.of(texts.split(" "))
+                        .map(AmountText::parse)
+                        .reduce(Amount::plus)
+                        .orElseThrow();
+    }
+
     private static Program.Values operand(long vector) {
         int type = WholeNumbers.typeOf(vector);
         long values = ScalarApi.VECTOR_GET_DATA.call(vector);
@@ -112,7 +130,7 @@ public enum ExactFunctions {
             return _ -> null;
         }
         if (type == FRACTION.result) {
-            return row -> isValid(validity, row) ? Amount.parse(textAt(values, row)) : null;
+            return row -> isValid(validity, row) ? sumOf(textAt(values, row)) : null;
         }
         if (type == DOUBLE.result) {
             return row -> isValid(validity, row)
@@ -121,7 +139,7 @@ public enum ExactFunctions {
         }
         if (type == FLOAT) {
             return row -> isValid(validity, row)
-                    ? Amount.parse(Float.toString(MEMORY.get(JAVA_FLOAT, values + (long) row * Float.BYTES)))
+                    ? new Amount.Inexact(MEMORY.get(JAVA_FLOAT, values + (long) row * Float.BYTES))
                     : null;
         }
         WholeNumbers numbers = WholeNumbers.of(vector)

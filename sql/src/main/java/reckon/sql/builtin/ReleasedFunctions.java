@@ -25,6 +25,7 @@ public final class ReleasedFunctions {
             Lists.join(ArgumentMacros.MACROS, ZonedMacros.MACROS),
             List.of(
                     VarianceGuard.MACRO,
+                    ExactFunctions.ROUND_QUOTIENT,
                     InstantsToBytes.MACRO,
                     "CREATE MACRO fmod" + FMOD,
                     "CREATE MACRO epoch_ms" + EPOCH_MS,

@@ -25,7 +25,11 @@ import reckon.sql.exact.Rounding;
  * to 85.975 down, by its binary value, so all that round follow {@link Rounding}.
  */
 public final class ReleasedNumbers {
+    /** It gives its argument, as a true DOUBLE: one for which nothing exact is promised. */
+    public static final String INEXACT = "inexact";
+
     private static final List<NumberOverload> OVERLOADS = List.of(
+            new NumberOverload(INEXACT, List.of(DOUBLE), (x, _) -> x),
             rounding("round", Rounding.ROUND, DOUBLE),
             rounding("round", Rounding.ROUND, DOUBLE, INTEGER),
             rounding("round", Rounding.ROUND, FLOAT, INTEGER),

@@ -21,9 +21,11 @@ enum ScalarApi {
     REGISTER_SCALAR_FUNCTION,
     SCALAR_FUNCTION_ADD_PARAMETER,
     SCALAR_FUNCTION_GET_EXTRA_INFO,
+    SCALAR_FUNCTION_INIT_SET_ERROR,
     SCALAR_FUNCTION_SET_ERROR,
     SCALAR_FUNCTION_SET_EXTRA_INFO,
     SCALAR_FUNCTION_SET_FUNCTION,
+    SCALAR_FUNCTION_SET_INIT,
     SCALAR_FUNCTION_SET_NAME,
     SCALAR_FUNCTION_SET_RETURN_TYPE,
     SCALAR_FUNCTION_SET_SPECIAL_HANDLING,
@@ -47,6 +49,13 @@ enum ScalarApi {
      */
     static void replace(long connection, String name, List<Integer> parameters, int result, long tag, long callback) {
         register(CREATE_SCALAR_FUNCTION.call(), connection, name, parameters, result, tag, callback);
+    }
+
+    /** The same for an operator on two values of one type, with a callback before each computation that has it. */
+    static void replaceStarted(long connection, String name, int type, long tag, long start, long callback) {
+        long overload = CREATE_SCALAR_FUNCTION.call();
+        SCALAR_FUNCTION_SET_INIT.call(overload, start);
+        register(overload, connection, name, List.of(type, type), type, tag, callback);
     }
 
     /** The same for a function of a text and then any values, which is called for NULLs too. */

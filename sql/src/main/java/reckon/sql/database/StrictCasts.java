@@ -19,6 +19,7 @@ import reckon.sql.NativeCalls;
 import reckon.sql.Refusal;
 import reckon.sql.Sql;
 import reckon.sql.builtin.CastApi;
+import reckon.sql.builtin.UnfoldedQuotients;
 import reckon.sql.builtin.WholeText;
 
 /**
@@ -54,12 +55,16 @@ public record StrictCasts(
         record Failure(String message) implements Outcome {}
     }
 
-    /** @param database has one thread, and is used only within {@link #during} */
+    /**
+     * Also registers {@link UnfoldedQuotients}.
+     *
+     * @param database has one thread, and is used only within {@link #during} */
     public static void register(Connection database) {
         CastApi.replace(
                 CastApi.handleOf(database),
                 Lists.map(TARGETS, target -> new CastApi.Cast("VARCHAR", target, CastApi.EXPLICIT)),
                 CALLBACK);
+        UnfoldedQuotients.register(CastApi.handleOf(database));
     }
 
     /** @param ordinary on a database without these casts, in the same time zone, and used only by this thread */

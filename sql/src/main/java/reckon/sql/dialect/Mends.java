@@ -66,8 +66,7 @@ public final class Mends {
                 new FiniteVariances(),
                 new JsonInstants(session),
                 new OffsetChanges(session),
-                new ReleasedArguments(),
-                new ExactFormulas(macros));
+                new ReleasedArguments());
     }
 
     /** The statement or macro without the forms of which DuckDB loses a part before it has a plan. A macro's columns keep their names from here on. */

@@ -22,7 +22,7 @@ public sealed interface Amount {
                 .mapToLong(zeros -> Math.powExact(10L, zeros))
                 .toArray();
 
-        private static boolean fits(long factor, long other) {
+        static boolean fits(long factor, long other) {
             return 2 * Long.SIZE
                             - Long.numberOfLeadingZeros(Math.abs(factor))
                             - Long.numberOfLeadingZeros(Math.abs(other))
@@ -54,29 +54,20 @@ public sealed interface Amount {
         return of(units, BigInteger.TEN.pow(scale));
     }
 
-    private static Amount of(BigInteger numerator, BigInteger denominator) {
+    static Amount of(BigDecimal number) {
+        int scale = Math.max(0, number.scale());
+        return decimal(number.setScale(scale).unscaledValue(), scale);
+    }
+
+    static Amount of(BigInteger numerator, BigInteger denominator) {
         return Math.max(numerator.bitLength(), denominator.bitLength()) < Small.BITS
                 ? new Small(numerator.longValue(), denominator.longValue())
                 : new Large(numerator, denominator);
     }
 
-    /** The inverse of {@link #text}. */
-    static Amount parse(String text) {
-        int slash = text.indexOf('/');
-        if (slash < 0) {
-            return new Inexact(Double.parseDouble(text));
-        }
-        return Math.max(slash, text.length() - slash) <= 18
-                ? new Small(Long.parseLong(text, 0, slash, 10), Long.parseLong(text, slash + 1, text.length(), 10))
-                : of(new BigInteger(text.substring(0, slash)), new BigInteger(text.substring(slash + 1)));
-    }
-
-    default String text() {
-        return switch (this) {
-            case Small a -> a.numerator + "/" + a.denominator;
-            case Large a -> a.numerator + "/" + a.denominator;
-            case Inexact a -> Double.toString(a.value);
-        };
+    /** A finite DOUBLE becomes the decimal that it prints as. */
+    default Amount byDigits() {
+        return this instanceof Inexact(double value) && Double.isFinite(value) ? of(BigDecimal.valueOf(value)) : this;
     }
 
     /** The nearest. */

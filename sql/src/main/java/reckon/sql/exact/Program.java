@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
 public final class Program {
     public static final String OPERAND = "?";
 
-    /** It changes nothing, and ends the argument of an aggregate. */
-    public static final String AGGREGATED = "aggregated";
+    /** It reads a DOUBLE as the decimal that it prints as. */
+    public static final String DIGITS = "digits";
+
+    /** What each row gives to a total. {@code sum} and {@code avg} take the sums of these, and then the total in DOUBLEs. */
+    public static final List<String> PARTS = List.of("whole", "rest", "tally");
 
     /** The values of many rows. Null is SQL's NULL. */
     public interface Values {
@@ -39,16 +42,17 @@ public final class Program {
                         case "whole" -> unary(stack.pop(), Totals::whole);
                         case "rest" -> unary(stack.pop(), Totals::rest);
                         case "tally" -> unary(stack.pop(), Totals::tally);
-                        case "pack" -> unary(stack.pop(), Totals::pack);
-                        case "packed_sum" -> unary(stack.pop(), sum -> Totals.ofPacked(sum, false));
-                        case "packed_avg" -> unary(stack.pop(), sum -> Totals.ofPacked(sum, true));
-                        case AGGREGATED -> stack.pop();
+                        case DIGITS -> unary(stack.pop(), Amount::byDigits);
+                        case "sign" ->
+                            unary(stack.pop(), a -> Amount.decimal(Double.isNaN(a.toDouble()) ? 0 : a.signum(), 0));
                         case "sum", "avg" -> {
+                            Values plain = stack.pop();
                             Values tallies = stack.pop();
                             Values rests = stack.pop();
                             Values wholes = stack.pop();
                             boolean isMean = word.equals("avg");
-                            yield row -> Totals.of(wholes.at(row), rests.at(row), tallies.at(row), isMean);
+                            yield row ->
+                                    Totals.of(wholes.at(row), rests.at(row), tallies.at(row), plain.at(row), isMean);
                         }
                         default -> {
                             Values right = stack.pop();
@@ -73,9 +77,7 @@ public final class Program {
             case "*" -> strict(left, right, Amount::times);
             case "/" -> strict(left, right, Amount::over);
             case "%" -> strict(left, right, Amount::remainder);
-            case "compare" -> strict(left, right, (a, b) -> Amount.decimal(a.compare(b), 0));
             case "//" -> strict(left, row -> nullIf(right.at(row), Amount.decimal(0, 0)), Amount::over);
-            case "nullif" -> row -> nullIf(left.at(row), right.at(row));
             case "least" -> row -> extreme(left.at(row), right.at(row), -1);
             case "greatest" -> row -> extreme(left.at(row), right.at(row), 1);
             default -> {

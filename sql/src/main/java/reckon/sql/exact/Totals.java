@@ -2,7 +2,6 @@ package reckon.sql.exact;
 
 import static java.math.BigInteger.ONE;
 
-import java.math.BigDecimal;
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -17,88 +16,64 @@ import org.jspecify.annotations.Nullable;
 final class Totals {
     private static final int REST_BITS = 86;
 
-    /** A tally has three counts: of all rows, of those that are +infinity or NaN, and of those that are -infinity or NaN. */
-    private static final int COUNT_BITS = 42;
+    /** A tally has two counts: of all rows, and above it of those that are DOUBLEs, or too large for the sum of wholes. */
+    private static final int COUNT_BITS = 62;
 
-    private static final int TALLY_BITS = 3 * COUNT_BITS;
+    private static final double TOO_LARGE = 1e38;
 
     private static final Amount.Fraction ZERO = new Amount.Small(0, 1);
 
     private Totals() {}
 
     static Amount whole(Amount row) {
-        return finite(row).units(Rounding.FLOOR, 0);
+        return summed(row).units(Rounding.FLOOR, 0);
     }
 
     static Amount rest(Amount row) {
-        Amount.Large value = finite(row).large();
+        Amount.Large value = summed(row).large();
         return new Amount.Large(
                 value.numerator().mod(value.denominator()).shiftLeft(REST_BITS).divide(value.denominator()), ONE);
     }
 
     static Amount tally(Amount row) {
-        if (row instanceof Amount.Inexact(double value) && !Double.isFinite(value)) {
-            BigInteger above = value < 0 ? ONE : ONE.setBit(COUNT_BITS);
-            return new Amount.Large(value > 0 ? above : above.setBit(2 * COUNT_BITS), ONE);
-        }
-        return new Amount.Small(1, 1);
+        return isSummed(row) ? new Amount.Small(1, 1) : new Amount.Large(ONE.setBit(COUNT_BITS), ONE);
     }
 
-    /** All three in one integer of any length, for a place that takes only one aggregate. */
-    static Amount pack(Amount row) {
-        BigInteger cut = integer(whole(row)).shiftLeft(REST_BITS).add(integer(rest(row)));
-        return new Amount.Large(cut.shiftLeft(TALLY_BITS).add(integer(tally(row))), ONE);
+    private static boolean isSummed(Amount row) {
+        return row instanceof Amount.Small
+                || (row instanceof Amount.Large large && large.numerator().bitLength() < 2 * COUNT_BITS)
+                || (row instanceof Amount.Large && Math.abs(row.toDouble()) < TOO_LARGE);
     }
 
-    static Amount ofPacked(Amount sum, boolean isMean) {
-        BigInteger cut = integer(sum).shiftRight(TALLY_BITS);
-        return of(
-                cut.shiftRight(REST_BITS),
-                cut.mod(ONE.shiftLeft(REST_BITS)),
-                integer(sum).mod(ONE.shiftLeft(TALLY_BITS)),
-                isMean);
+    private static Amount.Fraction summed(Amount row) {
+        return isSummed(row) ? (Amount.Fraction) row : ZERO;
     }
 
     private static BigInteger integer(Amount whole) {
-        return finite(whole).large().numerator();
+        return ((Amount.Fraction) whole).large().numerator();
     }
 
-    private static Amount.Fraction finite(Amount row) {
-        return switch (row) {
-            case Amount.Fraction fraction -> fraction;
-            case Amount.Inexact(double value)
-            when Double.isFinite(value) -> {
-                BigDecimal digits = BigDecimal.valueOf(value);
-                int scale = Math.max(0, digits.scale());
-                yield new Amount.Large(digits.setScale(scale).unscaledValue(), BigInteger.TEN.pow(scale));
-            }
-            case Amount.Inexact _ -> ZERO;
-        };
-    }
-
-    /** From the three sums, which are NULL without a row. */
+    /**
+     * From the three sums, which are NULL without a row.
+     *
+     * @param plain the result in DOUBLEs, which counts if a row could not be summed
+     */
     static @Nullable Amount of(
-            @Nullable Amount wholes, @Nullable Amount rests, @Nullable Amount tallies, boolean isMean) {
+            @Nullable Amount wholes,
+            @Nullable Amount rests,
+            @Nullable Amount tallies,
+            @Nullable Amount plain,
+            boolean isMean) {
         if (wholes == null || rests == null || tallies == null) {
             return null;
         }
-        return of(integer(wholes), integer(rests), integer(tallies), isMean);
-    }
-
-    private static Amount of(BigInteger wholes, BigInteger least, BigInteger tally, boolean isMean) {
-        boolean isAbove = count(tally, 1) > 0;
-        boolean isBelow = count(tally, 2) > 0;
-        if (isAbove || isBelow) {
-            return new Amount.Inexact(
-                    (isAbove ? Double.POSITIVE_INFINITY : 0) + (isBelow ? Double.NEGATIVE_INFINITY : 0));
+        BigInteger rows = integer(tallies);
+        if (rows.bitLength() > COUNT_BITS) {
+            return plain;
         }
         BigInteger unit = ONE.shiftLeft(REST_BITS);
-        Amount sum = Amount.decimal(wholes, 0).plus(simplest(least, unit, least.add(tally), unit));
-        return isMean ? sum.over(Amount.decimal(tally, 0)) : sum;
-    }
-
-    private static long count(BigInteger tally, int place) {
-        return tally.shiftRight(place * COUNT_BITS).longValue() & ((1L << COUNT_BITS) - 1);
+        Amount sum = wholes.plus(simplest(integer(rests), unit, integer(rests).add(rows), unit));
+        return isMean ? sum.over(tallies) : sum;
     }
 
     /** The fraction of the least denominator from a / b to c / d, by the continued fraction that the two share. */

@@ -2,12 +2,15 @@ package reckon.sql.lower;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import reckon.plan.Expr;
 import reckon.plan.Type;
@@ -16,6 +19,9 @@ import reckon.sql.Nodes;
 import reckon.sql.Refusal;
 import reckon.sql.database.Session;
 import reckon.sql.database.Types;
+import reckon.sql.fraction.ExactValues;
+import reckon.sql.fraction.Origin;
+import reckon.sql.fraction.Value;
 import reckon.sql.write.SqlWriter;
 import tools.jackson.databind.JsonNode;
 
@@ -29,9 +35,20 @@ public final class Constants {
     private static final Set<Kind> WIDER_THAN_INTEGER = Set.of(Kind.BIGINT, Kind.HUGEINT);
 
     private final Session session;
+    private final boolean isExact;
     private final Map<Expr, Expr> folded = new HashMap<>();
 
+    private boolean anyWaits;
+
+    private int exactUses;
+
     public Constants(Session session) {
+        this(session, true);
+    }
+
+    /** @param isExact or else quotients are DOUBLEs, as in DuckDB */
+    Constants(Session session, boolean isExact) {
+        this.isExact = isExact;
         this.session = session;
     }
 
@@ -112,7 +129,8 @@ public final class Constants {
                 : value.bigIntegerValue();
     }
 
-    /** The expression's value, if it reads no column. One that raises is left to raise if a row reaches it. */
+    /** The expression's value, if it reads no column. One that raises is left to raise if a row reaches it, and one
+     * whose literal would lose a fraction is left for {@link #foldWaiting}. */
     public Expr fold(Expr expr) {
         if (expr instanceof Expr.Literal || !expr.type().children().isEmpty() || !isConstant(expr)) {
             return expr;
@@ -121,7 +139,48 @@ public final class Constants {
                 && (text == null || (from.equals(Type.INTEGER) && WIDER_THAN_INTEGER.contains(to.kind())))) {
             return new Expr.Literal(to, text);
         }
-        return folded.computeIfAbsent(expr, this::evaluate);
+        if (!isExact) {
+            return expr;
+        }
+        List<Boolean> uses = new ArrayList<>();
+        Value value = withoutColumns(uses::add).of(expr);
+        if (uses.contains(false) || !ExactValues.fitsALiteral(value)) {
+            anyWaits = true;
+            return expr;
+        }
+        exactUses += uses.size();
+        return folded.computeIfAbsent(value.expr(), this::evaluate);
+    }
+
+    /** Folds what has waited, in an expression that has been made exact. */
+    public Expr foldWaiting(Expr expr) {
+        if (!anyWaits || expr instanceof Expr.Literal) {
+            return expr;
+        }
+        return expr.type().children().isEmpty() && isConstant(expr)
+                ? folded.computeIfAbsent(expr, this::evaluate)
+                : expr.mapOperands(this::foldWaiting);
+    }
+
+    /** The SQL of a lambda's body, which becomes a text before the plan's fractions are carried. */
+    String exactBody(Expr body) {
+        if (!isExact) {
+            return SqlWriter.expression(body, 0);
+        }
+        List<Boolean> uses = new ArrayList<>();
+        Value value = withoutColumns(uses::add).of(body);
+        exactUses += Collections.frequency(uses, true);
+        return ExactValues.remarkOn(value, !uses.contains(false)) + SqlWriter.expression(value.expr(), 0);
+    }
+
+    /** How often a constant or a lambda has been given a fraction in place of a DOUBLE. */
+    public int exactUses() {
+        return exactUses;
+    }
+
+    private static ExactValues withoutColumns(Consumer<Boolean> isExact) {
+        return new ExactValues(
+                column -> Value.of(column.ref(), Origin.MEASURED), (_, _, exact) -> isExact.accept(exact));
     }
 
     /** A template may be the parameter of a lambda. */

@@ -10,12 +10,18 @@ import reckon.sql.database.Session;
 public record Context(ColumnFactory columns, Constants constants, Clock clock, Steps steps) {
     /** For reading a plan that will not run. */
     public static Context forConstants(Session session) {
+        return with(new Constants(session));
+    }
+
+    /** The same, but with DuckDB's own quotients. */
+    static Context inDoubles(Session session) {
+        return with(new Constants(session, false));
+    }
+
+    private static Context with(Constants constants) {
         ColumnFactory columns = new ColumnFactory(0);
         return new Context(
-                columns,
-                new Constants(session),
-                new Clock(Instant.ofEpochMilli(System.currentTimeMillis())),
-                new Steps(columns));
+                columns, constants, new Clock(Instant.ofEpochMilli(System.currentTimeMillis())), new Steps(columns));
     }
 
     public ZonedTimes zonedTimes() {

@@ -8,9 +8,11 @@ import java.util.stream.IntStream;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.ColumnFactory;
+import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.Type;
+import reckon.sql.builtin.ReleasedNumbers;
 
 /**
  * A correlated subquery runs once for each distinct value of the outer columns. But 1 month equals 30 days, and 0.0 equals
@@ -73,8 +75,9 @@ public final class ExactDomains {
     }
 
     private Assignment textOf(Column key) {
-        return new Assignment(
-                columns.create(key.name() + " as text", Type.VARCHAR), key.ref().castTo(Type.VARCHAR));
+        Expr value =
+                key.type().equals(Type.DOUBLE) ? Expr.call(ReleasedNumbers.INEXACT, Type.DOUBLE, key.ref()) : key.ref();
+        return new Assignment(columns.create(key.name() + " as text", Type.VARCHAR), value.castTo(Type.VARCHAR));
     }
 
     private Rel joinedExactly(Rel.Join join) {

@@ -8,7 +8,6 @@ import reckon.sql.Nodes;
 import reckon.sql.Sql;
 import reckon.sql.Untranslatable;
 import reckon.sql.database.Types;
-import reckon.sql.write.SqlWriter;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -66,7 +65,8 @@ public final class Lambdas {
         if (value.makesChoice()) {
             throw new Untranslatable("a random value inside a lambda");
         }
-        return "lambda " + String.join(", ", parameters) + ": " + SqlWriter.expression(value, 0);
+        return "lambda " + String.join(", ", parameters) + ": "
+                + outer.context().constants().exactBody(value);
     }
 
     private static Expr text(String sql, Type type) {

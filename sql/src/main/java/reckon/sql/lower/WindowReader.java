@@ -141,7 +141,7 @@ public record WindowReader(Context context, JsonNode node) {
                 call, ignoresFrame ? Frame.DEFAULT : frame(expression, scope), Nodes.flag(expression, "ignore_nulls"));
     }
 
-    private static String function(JsonNode expression) {
+    static String function(JsonNode expression) {
         String name = Nodes.type(expression).replace("WINDOW_", "").toLowerCase(Locale.ROOT);
         return switch (name) {
             case "rank_dense" -> "dense_rank";

@@ -31,6 +31,7 @@ import reckon.sql.dialect.PlannedOnly;
 import reckon.sql.dialect.ReleasedCalls;
 import reckon.sql.index.IndexStatement;
 import reckon.sql.lower.AsOfJoin;
+import reckon.sql.lower.ConstantQuotients;
 import reckon.sql.lower.Context;
 import reckon.sql.lower.MarkedCasts;
 import reckon.sql.script.Definition;
@@ -51,7 +52,12 @@ final class ReferenceStatements {
 
     private final Checks checks = new Checks();
     private Optional<Definition> verdictSoFar = Optional.empty();
+
+    /** The SQL that reads the files of each stand-in, also of those in macros. */
+    private final Map<String, String> standIns = new HashMap<>();
+
     private final Mends mends;
+    private final ExactStatements exact;
     private final ReleasedCalls releasedCalls = new ReleasedCalls();
 
     /**
@@ -63,6 +69,7 @@ final class ReferenceStatements {
         this.session = session;
         this.empty = empty;
         this.reads = reads;
+        this.exact = new ExactStatements(session);
         this.casts = new HiddenCasts(empty);
         this.compared = new ComparedTexts(empty, Context.forConstants(session), guessesIntegers);
 
@@ -142,23 +149,12 @@ final class ReferenceStatements {
         mends.requireNames(definition, releasedCalls);
         String overEmpty = overEmpty(definition);
         String query = GeneratedNames.asAliases(Fragment.of(definition.select(overEmpty)), session);
-        Optional<JsonNode> plan = plan(query);
+        String asWritten = query;
+        Optional<JsonNode> plan = plan(query).map(_ -> new ConstantQuotients(empty, session).plan(asWritten, 0));
         if (plan.isPresent()) {
-
             boolean guardsTimes = check(plan.get(), query);
-            if (!guardsTimes) {
-                query = ifItBinds(NestedTimes.inCasts(session, query, plan.get()), query);
-                query = ifItBinds(NestedTimes.inJson(session, query), query);
-                NestedTimes.requireGuarded(empty.plan(query, 0), Context.forConstants(session), false);
-            }
-            Optional<String> guarded =
-                    MarkedCasts.anyMarkedIn(plan.get()) ? compared.withGuards(query) : Optional.of(query);
-            if ((!guardsTimes || guarded.isEmpty()) && (once || definition.kind() != Definition.Kind.VIEW)) {
-                CastTrial.run(session, plan.get(), table -> overFiles(table, definition));
-            }
-            query = guarded.orElse(query);
-            query = WrittenCasts.withAllDigits(session, query, plan.get());
-            query = WrittenCasts.named(WrittenCasts.guarded(session, query, 0), plan.get());
+            query = exact.queryFor(definition, plan.get(), table -> standIns.getOrDefault(table, table))
+                    .orElseGet(() -> withGuards(definition, asWritten, plan.get(), guardsTimes, once));
         }
         query = overFiles(query, definition);
 
@@ -192,6 +188,22 @@ final class ReferenceStatements {
      */
     private static String withoutStatistics(String rows) {
         return "(SELECT TRY(COLUMNS(*)) FROM " + rows + ")";
+    }
+
+    private String withGuards(Definition definition, String written, JsonNode plan, boolean guardsTimes, boolean once) {
+        String query = written;
+        if (!guardsTimes) {
+            query = ifItBinds(NestedTimes.inCasts(session, query, plan), query);
+            query = ifItBinds(NestedTimes.inJson(session, query), query);
+            NestedTimes.requireGuarded(empty.plan(query, 0), Context.forConstants(session), false);
+        }
+        Optional<String> guarded = MarkedCasts.anyMarkedIn(plan) ? compared.withGuards(query) : Optional.of(query);
+        if ((!guardsTimes || guarded.isEmpty()) && (once || definition.kind() != Definition.Kind.VIEW)) {
+            CastTrial.run(session, plan, table -> overFiles(table, definition));
+        }
+        query = guarded.orElse(query);
+        query = WrittenCasts.withAllDigits(session, query, plan);
+        return WrittenCasts.named(WrittenCasts.guarded(session, query, 0), plan);
     }
 
     /** CREATE TABLE AS makes an INTEGER of a bare NULL, which in a run still goes with any type. */
@@ -228,6 +240,7 @@ final class ReferenceStatements {
 
     private String standIn(FileReads.FileRead file, Definition definition) {
         String name = standInName(file, definition);
+        standIns.put(name, reads.apply(file.spec()));
         String rows = "FROM " + reads.apply(file.spec()) + " LIMIT 0";
         empty.execute("CREATE OR REPLACE TEMP TABLE " + name + " AS " + rows);
         if (rows.contains(Types.UNTYPED_NULL.sql())) {
