@@ -25,6 +25,12 @@ A first draft asked that the later one begin exactly where the earlier one stood
 `series start` and the project's first night. Both repeat numbers. The price of the wider rule is that a tenant who comes from an older system at 500, beside an `INV` that has passed 1 to 1,200,
 looks the same. `series separate` is for that, and is an amendment, so the logbook carries it.
 
+## What the seeded backups found
+
+With the rule in place, `BackupStoriesTest` still repeated a number on its first run. A correction outside had drawn the last numbers, the restore lost it, and the project's next night drew them again:
+the client held a project's run only to that project's notes. It now adds its notes of the series outside that have a twin in the project. A project's own token cannot see those, so there
+the operator's step of passing over the numbers on both sides is the only guard.
+
 ## What it does not cover
 
 - Two projects are never compared. Hundreds of tenants begin at similar numbers under one name, and each would need the exception.

@@ -66,10 +66,9 @@ final class Witness {
                 refuseIfAnotherWasMeant();
             }
             refuseIfItsProjectIsLost();
-            String prefix = Project.prefixOf(standing.path("project").asString(Project.NONE));
             known = standing.has("outdated")
                     ? List.of()
-                    : Lists.map(notes.named(namesOf(standing)), note -> note.under(prefix));
+                    : Lists.map(notes.named(namesOf(standing)), note -> note.only(name -> concernsTheRun(name, note)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -101,6 +100,19 @@ final class Witness {
                 request.lastSeen().putAll(given);
             }
         }
+    }
+
+    /** Its project's series, and those outside which they may continue. A project's token sees none of the latter. */
+    private boolean concernsTheRun(String series, Note note) {
+        String twin = prefix() + series;
+        return series.startsWith(prefix())
+                || (!standing.has("confined")
+                        && (note.series().containsKey(twin)
+                                || standing.path("series").has(twin)));
+    }
+
+    private String prefix() {
+        return Project.prefixOf(standing.path("project").asString(Project.NONE));
     }
 
     private JsonNode submit(Function<String, JsonNode> submission) {
@@ -175,6 +187,9 @@ final class Witness {
         known.stream()
                 .flatMap(note -> Stream.ofNullable(note.series().lastEntry()))
                 .forEach(latest -> numbers.merge(latest.getKey(), latest.getValue(), Math::max));
+        // The cluster takes a series outside the project only beside its twin, and else for a forgotten prefix.
+        Lists.filter(List.copyOf(numbers.keySet()), name -> !name.startsWith(prefix()))
+                .forEach(name -> numbers.putIfAbsent(prefix() + name, 0L));
         return numbers;
     }
 

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import reckon.input.Lasting;
 import reckon.plan.ReckonException;
@@ -36,10 +37,9 @@ public record Notes(Path folder) {
      * @param series the last number of each. The series that moved most recently comes last.
      */
     public record Note(Path file, String cluster, String key, SequencedMap<String, Long> series) {
-        /** With only the series whose names begin so. */
-        public Note under(String prefix) {
+        public Note only(Predicate<String> wanted) {
             SequencedMap<String, Long> own = new LinkedHashMap<>(series);
-            own.keySet().removeIf(name -> !name.startsWith(prefix));
+            own.keySet().removeIf(wanted.negate());
             return new Note(file, cluster, key, own);
         }
     }

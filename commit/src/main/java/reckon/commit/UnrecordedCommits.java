@@ -60,7 +60,24 @@ record UnrecordedCommits(Term term, Survey survey) {
                             ". Such a run may have failed or been cancelled since. Run " + Survey.RECOVER
                                     + " again, with --publish KEY or --discard KEY for each.")));
         }
-        return Lists.filter(commits, run -> choices.discard().contains(run.key()));
+        // The newest go first, so that no line of corrections is broken if the recovery is cut short.
+        List<Receipt> discarded =
+                Lists.filter(commits.reversed(), run -> choices.discard().contains(run.key()));
+        refuseBrokenLines(Lists.map(discarded, Receipt::key), view);
+        return discarded;
+    }
+
+    /** A failed run is no link, so the night that it replaced would stand beside its last correction. */
+    private static void refuseBrokenLines(List<String> discarded, LedgerView view) {
+        for (Publication kept : view.unpublished()) {
+            String key = kept.receipt().key();
+            String replaced = kept.receipt().profile().replaces();
+            if (replaced != null && discarded.contains(replaced) && !discarded.contains(key)) {
+                throw refusal(
+                        "Run '%s' replaces '%s', so it cannot stand without that run. Run %s again, and publish both or discard both."
+                                .formatted(key, replaced, Survey.RECOVER));
+            }
+        }
     }
 
     /** Fails if there is such a commit, and another ledger has gone on without it. */

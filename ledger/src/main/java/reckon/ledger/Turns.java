@@ -128,6 +128,14 @@ final class Turns {
                 .forEach(this::sendBack);
     }
 
+    /** A discarded commit's turn is given out again, so no run may go on as one that has seen it. */
+    void requeueBeside(Run discarded) {
+        book.undecided().stream()
+                .filter(run -> run.state() == State.RUNNING && !run.isTrial() && !run.buildsClaims())
+                .filter(discarded::isBeside)
+                .forEach(this::sendBack);
+    }
+
     private Optional<String> claimsReadBy(Run run) {
         return book.publishedBeside(run).indexes().versionFor(run.profile());
     }

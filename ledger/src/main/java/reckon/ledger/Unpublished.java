@@ -88,6 +88,7 @@ final class Unpublished {
                                     + " with empty folders, and recover those. That loses no published run.")
                             .formatted(run.key()));
         }
+        new Turns(book).requeueBeside(run);
         return new Reply.Changed(
                 book.fail(run, Run.Result.failure(error, run.result().summary())));
     }

@@ -7,7 +7,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import reckon.plan.Provenance;
+import reckon.plan.Reading;
 import reckon.plan.WarehouseMark;
+import reckon.plan.index.IndexUse;
+import reckon.plan.published.RunProfile;
 
 class SeenNumbersTest {
     private final Scripted ledger = new Scripted("one");
@@ -62,5 +66,30 @@ class SeenNumbersTest {
         ledger.apply(new Command.Discard(ledger.run("monday").id(), false));
 
         assertThat(ledger.view().committedSeries()).isEmpty();
+    }
+
+    @Test
+    void aRunThatHasSeenADiscardedTurnIsOutdatedByTheCorrectionThatGetsIt() {
+        Scripted other = new Scripted("id");
+        other.publish("night-1", indexed(Scripted.writes("bills")));
+        for (String key : List.of("x", "y")) {
+            other.admit(key, indexed(Scripted.writes(key)));
+            other.commit(key);
+        }
+        String path = "night-*/bills/*.parquet";
+        RunProfile total = indexed(Scripted.writes("total", path));
+        other.admit("month", total.with(Provenance.of(List.of(Reading.ofAll(path, List.of("total"))))));
+        List.of("y", "x")
+                .forEach(key -> other.apply(new Command.Discard(other.run(key).id(), false)));
+        other.publish("month");
+        other.publish("night-1-b", indexed(Scripted.replaces("night-1", "bills")));
+
+        assertThat(other.view().published().stale().of(other.run("month"))).containsExactly("total");
+    }
+
+    /** Only such a run has a turn. */
+    private static RunProfile indexed(RunProfile plain) {
+        return new RunProfile(true, plain.tables(), plain.reads(), plain.replaces(), null, IndexUse.NONE)
+                .with(Provenance.of(List.of()));
     }
 }

@@ -138,11 +138,13 @@ record StatusApi(
     /**
      * @param warehouseId null until the ledger has a warehouse
      * @param project the caller's, or else that of the key which it has asked about
+     * @param confined whether the caller sees only that project's series
      * @param lineage for a submission's {@code compared_with}; null, like all else, while the ledger may be behind
      */
     private record Series(
             @Nullable String warehouseId,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) String project,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean confined,
             SortedMap<String, Long> series,
             @Nullable String lineage,
             @Nullable String outdated) {}
@@ -151,7 +153,7 @@ record StatusApi(
     private Series series(Leadership leader, Request request) {
         Optional<String> outdated = leader.publisher().whyOutdated();
         if (outdated.isPresent()) {
-            return new Series(null, Project.NONE, new TreeMap<>(), null, whyNothingIsTold(leader));
+            return new Series(null, Project.NONE, false, new TreeMap<>(), null, whyNothingIsTold(leader));
         }
         Caller caller = request.caller();
         return majority.read(view -> {
@@ -161,6 +163,7 @@ record StatusApi(
             return new Series(
                     view.warehouse().map(WarehouseMark::warehouseId).orElse(null),
                     project,
+                    caller.isConfined(),
                     leader.publisher().asFarAsRecorded(seenBy(caller, view.series())),
                     view.lineage(project),
                     null);

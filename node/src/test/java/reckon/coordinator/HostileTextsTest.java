@@ -146,7 +146,15 @@ class HostileTextsTest {
             Publication publication = new Publication(receipt, List.of());
             last = logbook.append(last, view.series(), publication).orElseThrow();
             warehouse.publish(publication);
-            assertThat(new Logbook(warehouse).read(null).last()).isEqualTo(last);
+            assertThat(new Logbook(warehouse).read(null).last())
+                    .isEqualTo(new Logbook.Entry(
+                            last.mark(),
+                            last.ledgerId(),
+                            last.nonce(),
+                            last.series(),
+                            receipt.abridged(),
+                            last.amendments(),
+                            last.holes()));
             assertThat(warehouse.find(run.key()).orElseThrow().receipt()).isEqualTo(receipt);
             published++;
         }

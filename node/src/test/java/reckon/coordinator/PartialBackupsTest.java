@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.commit.Recovery;
 import reckon.coordinator.commit.Retiring;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
@@ -160,6 +161,25 @@ class PartialBackupsTest {
         try (Keeper rebuilt = Keeper.founding(root.resolve("rebuilt"), folder())) {
             rebuilt.recover(true);
             assertThat(rebuilt.majority.read(LedgerView::series)).isEqualTo(Map.of("CRN", 41L, "INV", 10L));
+        }
+    }
+
+    @Test
+    void aCommitThatAKeptOneReplacesIsNotDiscarded() throws Exception {
+        try (Keeper keeper = Keeper.founding(root.resolve("ledger"), folder())) {
+            publish(keeper, "day", "", Map.of());
+            keeper.commit("day-b", Map.of(), new RunProfile(true, List.of("bills"), List.of(), "day"));
+            keeper.commit("day-c", Map.of(), new RunProfile(true, List.of("bills"), List.of(), "day-b"));
+            Records records = folder().open().records();
+            records.delete(Collections.max(records.names("log-")));
+
+            assertThatThrownBy(() ->
+                            keeper.custody.recover(new Recovery.Choices(true, List.of("day-c"), List.of("day-b"))))
+                    .hasMessageContaining("'day-c' replaces 'day-b'");
+            keeper.custody.recover(new Recovery.Choices(true, List.of(), List.of("day-b", "day-c")));
+            assertThat(keeper.majority.read(LedgerView::published).all())
+                    .extracting(Run::key)
+                    .containsExactly("day");
         }
     }
 

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
 import reckon.s3.LocalS3;
 import reckon.s3.S3Address;
@@ -35,12 +37,13 @@ final class Backups {
         SERIES_ENTRY
     }
 
-    private record Written(String name, byte[] bytes, int moment) {}
+    /** @param bytes null if it was deleted */
+    private record Written(String name, byte @Nullable [] bytes, int moment) {}
 
     private interface Place {
         SortedMap<String, byte[]> read() throws IOException;
 
-        void replaceBy(List<Written> files) throws IOException;
+        void replaceBy(SortedMap<String, byte[]> files) throws IOException;
     }
 
     private static final int STEPS = Step.values().length;
@@ -48,6 +51,7 @@ final class Backups {
     private final String warehouse;
     private final Place place;
     private final List<Written> written = new ArrayList<>();
+    private SortedMap<String, byte[]> present = new TreeMap<>();
     private int nights;
 
     private Backups(Object warehouse, Place place) {
@@ -68,13 +72,20 @@ final class Backups {
         return warehouse;
     }
 
-    /** To be called after each night. */
+    /** To be called after each night, and after whatever else writes to the warehouse. */
     void noteNight() throws IOException {
-        SortedMap<String, byte[]> news = place.read();
-        written.forEach(file -> news.remove(file.name()));
+        SortedMap<String, byte[]> before = present;
+        present = place.read();
+        SortedMap<String, byte[]> news = new TreeMap<>(present);
+        news.entrySet().removeIf(file -> Arrays.equals(file.getValue(), before.get(file.getKey())));
+        before.keySet().stream()
+                .filter(name -> !present.containsKey(name))
+                .forEach(name -> written.add(new Written(name, null, nights * STEPS + STEPS - 1)));
         List<String> entries = Lists.filter(List.copyOf(news.keySet()), name -> name.contains("/log-"));
         for (Map.Entry<String, byte[]> file : news.entrySet()) {
-            Step step = file.getKey().equals(entries.getLast()) ? Step.SERIES_ENTRY : stepOf(file.getKey());
+            Step step = !entries.isEmpty() && file.getKey().equals(entries.getLast())
+                    ? Step.SERIES_ENTRY
+                    : stepOf(file.getKey());
             written.add(new Written(
                     file.getKey(),
                     file.getValue(),
@@ -98,14 +109,33 @@ final class Backups {
     List<String> restoreOne(Random random) throws IOException {
         List<List<Written>> folders = new ArrayList<>(Lists.grouped(written, file -> folderOf(file.name())));
         Collections.shuffle(folders, random);
-        int[] visits =
-                random.ints(folders.size(), STEPS, nights * STEPS).sorted().toArray();
+        return restore(folders, random, 1, nights);
+    }
+
+    /**
+     * Likewise, by a tool that goes through the folders in the order of their names, or against it.
+     *
+     * @param first how many of the noted steps had ended when it began
+     * @param last the one during which it ended at the latest, counted from 1
+     */
+    List<String> restoreInOrder(Random random, boolean backwards, int first, int last) throws IOException {
+        List<List<Written>> folders = new ArrayList<>(Lists.grouped(written, file -> folderOf(file.name())));
+        folders.sort(Comparator.comparing(files -> folderOf(files.getFirst().name())));
+        return restore(backwards ? folders.reversed() : folders, random, first, last);
+    }
+
+    private List<String> restore(List<List<Written>> folders, Random random, int first, int last) throws IOException {
+        int[] visits = random.ints(folders.size(), first * STEPS, last * STEPS)
+                .sorted()
+                .toArray();
         List<Written> copied = new ArrayList<>();
         for (int i = 0; i < visits.length; i++) {
             int now = visits[i];
             copied.addAll(Lists.filter(folders.get(i), file -> file.moment() <= now));
         }
-        place.replaceBy(copied);
+        SortedMap<String, byte[]> files = new TreeMap<>();
+        copied.forEach(file -> files.compute(file.name(), (_, _) -> file.bytes()));
+        place.replaceBy(files);
         return written.stream()
                 .filter(file -> !copied.contains(file))
                 .map(Written::name)
@@ -131,10 +161,10 @@ final class Backups {
         }
 
         @Override
-        public void replaceBy(List<Written> files) throws IOException {
+        public void replaceBy(SortedMap<String, byte[]> files) throws IOException {
             FileUtils.cleanDirectory(root.toFile());
-            for (Written file : files) {
-                FileUtils.writeByteArrayToFile(root.resolve(file.name()).toFile(), file.bytes());
+            for (Map.Entry<String, byte[]> file : files.entrySet()) {
+                FileUtils.writeByteArrayToFile(root.resolve(file.getKey()).toFile(), file.getValue());
             }
         }
     }
@@ -154,9 +184,9 @@ final class Backups {
         }
 
         @Override
-        public void replaceBy(List<Written> files) {
+        public void replaceBy(SortedMap<String, byte[]> files) {
             store.list(bucket, "").forEach(object -> store.delete(object.address()));
-            files.forEach(file -> store.put(new S3Address(bucket, file.name()), file.bytes()));
+            files.forEach((name, bytes) -> store.put(new S3Address(bucket, name), bytes));
         }
     }
 }

@@ -1,6 +1,7 @@
 package reckon.acceptance.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,8 +17,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.acceptance.cluster.Reckon;
+import reckon.api.CompareAgainException;
 import reckon.local.LocalCluster;
 import reckon.plan.Installation;
+import tools.jackson.databind.JsonNode;
 
 /** One user bills on clusters that look sound from inside, and would give out numbers which that user has had. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -68,6 +71,31 @@ class RememberedNumbersTest {
     }
 
     @Test
+    void aNightThatWaitsForTheRecoveryIsHeldToTheNotesOfAWarehouseWithoutItsIdentity() throws IOException {
+        try (Outpost lost = Outpost.on(folder.resolve("lost"), warehouse)) {
+            bill(lost, "monday", "INV").expect(0);
+            FileUtils.copyDirectory(warehouse.toFile(), folder.resolve("backup").toFile());
+            bill(lost, "tuesday", "INV").expect(0);
+        }
+        FileUtils.deleteDirectory(warehouse.toFile());
+        Files.move(folder.resolve("backup"), warehouse);
+        Files.delete(warehouse.resolve(".reckon/identity.json"));
+
+        try (Outpost rebuilt = Outpost.on(folder.resolve("rebuilt"), warehouse)) {
+            JsonNode before = rebuilt.client().get("/v1/series").orElseThrow();
+            assertThat(before.propertyNames()).containsExactlyInAnyOrder("series", "outdated");
+            rebuilt.client().post("/v1/coordinators/catch-up", Map.of("accept_loss", true));
+
+            Map<String, String> late =
+                    Map.of("key", "late", "sql", "CREATE TABLE t AS SELECT 1 AS i", "input", rebuilt.input.toString());
+            assertThatThrownBy(() -> rebuilt.client().post("/v1/runs?compared_with=none", late))
+                    .isInstanceOf(CompareAgainException.class);
+            assertThat(rebuilt.client().get("/v1/runs/late")).isEmpty();
+            assertThat(bill(rebuilt, "wednesday", "INV").expect(2).err()).contains("series advance INV 4");
+        }
+    }
+
+    @Test
     void aNewClusterAtTheOldAddressStartsAtOneOnlyOnceTheNoteIsDeleted() throws IOException {
         try (Outpost cluster = Outpost.on(folder.resolve("cluster"), warehouse)) {
             bill(cluster, "monday", "INV").expect(0);
@@ -89,6 +117,36 @@ class RememberedNumbersTest {
             assertThat(refused.err()).contains("'INV' has not reached 2");
             paste(commandsIn(refused, "rm ").getFirst());
             assertThat(firstOf(bill(cluster, "tuesday", "INV"))).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aProjectThatARestoreHasLostIsKnownToTheNotesAndItsSeriesCanBeCalledSeparate() throws IOException {
+        try (Outpost lost = Outpost.on(folder.resolve("lost"), warehouse)) {
+            bill(lost, "monday", "INV").expect(0);
+            FileUtils.copyDirectory(warehouse.toFile(), folder.resolve("backup").toFile());
+            lost.call("project", "create", "acme").expect(0);
+            lost.call("index", "start", "acme/billed_items").expect(0);
+            bill(lost, "acme/monday", "FEES").expect(0);
+        }
+        FileUtils.deleteDirectory(warehouse.toFile());
+        Files.move(folder.resolve("backup"), warehouse);
+
+        try (Outpost rebuilt = Outpost.on(folder.resolve("rebuilt"), warehouse)) {
+            rebuilt.client().post("/v1/coordinators/catch-up", Map.of());
+            paste(commandsIn(bill(rebuilt, "acme/tuesday", "INV"), "reckon project create acme")
+                    .getFirst());
+            rebuilt.call("series", "advance", "acme/FEES", 2).expect(0);
+            rebuilt.call("index", "start", "acme/billed_items").expect(0);
+            rebuilt.call("series", "start", "acme/INV", 1).expect(0);
+
+            assertThat(bill(rebuilt, "acme/tuesday", "INV").expect(2).err())
+                    .contains("reckon series separate acme/INV");
+            rebuilt.call("series", "separate", "acme/INF").expect(2);
+            rebuilt.call("series", "separate", "acme/INV").expect(0);
+            assertThat(Outpost.firstOf(
+                            bill(rebuilt, "acme/tuesday", "INV").expect(0).json(), "acme/INV"))
+                    .isEqualTo(2);
         }
     }
 

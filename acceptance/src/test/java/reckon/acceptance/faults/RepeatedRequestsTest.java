@@ -3,6 +3,7 @@ package reckon.acceptance.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -199,6 +200,36 @@ class RepeatedRequestsTest {
             cluster.call("series", "start", "INV", 5).expect(0);
             restore(cluster);
             cluster.client().post("/v1/coordinators/catch-up", Map.of());
+            assertThat(cluster.answerTo(leaked)).isEqualTo(401);
+        }
+    }
+
+    @Test
+    void aRecoveryRevokesTheTokensOfALedgerThatWasRestoredWithItsWarehouse() throws IOException {
+        File warehouse = folder.resolve("warehouse").toFile();
+        try (Outpost cluster = new Outpost(folder, warehouse, List.of(), Map.of())) {
+            String leaked = createToken(cluster, "leaked");
+            cluster.call("series", "start", "INV", 5).expect(0);
+            assertThat(cluster.call("coordinator", "recover", "--keep-tokens")
+                            .expect(0)
+                            .out())
+                    .contains("stay valid: leaked");
+            assertThat(cluster.answerTo(leaked)).isEqualTo(200);
+            cluster.coordinator.kill();
+            FileUtils.copyDirectory(
+                    folder.resolve("nodes/c1").toFile(),
+                    folder.resolve("backup").toFile());
+            FileUtils.copyDirectory(warehouse, folder.resolve("copy").toFile());
+            cluster.coordinator.start();
+            cluster.client().post("/v1/tokens/leaked/revoke", Map.of());
+
+            cluster.coordinator.kill();
+            FileUtils.deleteDirectory(warehouse);
+            FileUtils.copyDirectory(folder.resolve("copy").toFile(), warehouse);
+            FileUtils.deleteDirectory(folder.resolve("nodes/c1").toFile());
+            Files.move(folder.resolve("backup"), folder.resolve("nodes/c1"));
+            cluster.coordinator.start();
+            assertThat(cluster.call("coordinator", "recover").expect(0).out()).contains("are revoked: leaked");
             assertThat(cluster.answerTo(leaked)).isEqualTo(401);
         }
     }

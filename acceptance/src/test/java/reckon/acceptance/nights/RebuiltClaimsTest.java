@@ -118,6 +118,43 @@ class RebuiltClaimsTest {
     }
 
     @Test
+    void soDoesOneThatLeftAFileOut(@TempDir Path folder) throws IOException {
+        String sql = """
+                CREATE TABLE billed AS FROM read_parquet(getvariable('file')) ANTI JOIN claimed('ids') USING (id);
+                CREATE UNIQUE INDEX ids ON billed (id);
+                """;
+        try (RunningCluster cluster = new RunningCluster(folder, SMALL)) {
+            cluster.writeInput("tuesday-north.parquet", "FROM range(3, 6) t(id)");
+            cluster.writeInput("tuesday-south.parquet", "FROM range(6, 7) t(id)");
+            cluster.writeInput("wednesday.parquet", "FROM range(5, 8) t(id)");
+            cluster.run("tuesday", sql, "--set=file=tuesday-*.parquet", "--exclude=*south.parquet")
+                    .expect(0);
+            Reckon.call("cluster", "stop", "--dir", cluster.dir()).expect(0);
+            FileUtils.cleanDirectory(cluster.warehouse().toFile());
+            cluster.start();
+            cluster.call("coordinator", "recover", "--accept-loss").expect(0);
+
+            List<Object> adoption = List.of(
+                    "index",
+                    "adopt",
+                    cluster.pipeline(sql),
+                    "--run=tuesday",
+                    "--input",
+                    cluster.input(),
+                    "--set=file=tuesday-*.parquet");
+            cluster.call(RunningCluster.join(adoption, "--exclude=*north.parquet"))
+                    .expect(2);
+            cluster.call(adoption.toArray()).expect(0);
+            assertThat(table(
+                            cluster.run("wednesday", sql, "--set=file=wednesday.parquet")
+                                    .expect(0)
+                                    .json(),
+                            "billed"))
+                    .containsExactly("6", "7");
+        }
+    }
+
+    @Test
     void keysThatHangOnUnknownMicrosecondsOfTheClockAreNotGuessed(@TempDir Path folder) throws IOException {
         String all =
                 "CREATE TABLE billed AS SELECT id, now() AS issued FROM 'in.parquet' WHERE to_timestamp(id) < now()";

@@ -3,6 +3,7 @@ package reckon.coordinator.admission;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import reckon.api.NotLeaderException;
 import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.member.Majority;
 import reckon.coordinator.planning.LastSeen;
@@ -19,6 +20,12 @@ record Preflight(Majority majority, Publisher publisher) {
         ticket.laps.time("warehouse", () -> publisher.requireInStep(key));
         // Whatever else might be said of it rests on the same comparison.
         majority.read(view -> view.unlessComparedHere(key, ticket.comparedWith)).ifPresent(Intake::admitted);
+        if (!majority.read(view -> view.ownerOf(key))
+                .equals(ticket.submission.request().project())) {
+            // A recovery has brought the project back since the request passed the border, which its repeat passes
+            // anew.
+            throw new NotLeaderException("the ledger has learnt of the key's project meanwhile", null);
+        }
         LastSeen.require(ticket.submission.request(), majority);
         CompletableFuture<String> place = Parallel.start("place-check", () -> {
             publisher.checkPlaceOf(key);

@@ -123,9 +123,13 @@ public record IndexApi(Majority majority, Warehouse warehouse, Supplier<ClaimBui
     }
 
     /** The files go last, and with them any that an interrupted call, or a second adoption, has left for these runs. */
-    private Forgotten forget(Name named, Request request) {
-        String name = named.index;
+    private Forgotten forget(Name given, Request request) {
         IndexRequests.Forget wish = request.bodyAs(IndexRequests.Forget.class);
+        String name = given.index;
+        // A worker that misses claims advises this command, and knows only the run's key and the index's short name.
+        Name named = given.project.isEmpty() && !wish.runs().isEmpty()
+                ? new Name(majority.read(view -> view.ownerOf(wish.runs().getFirst())), name)
+                : given;
         RecordedAnswers answers = new RecordedAnswers(majority);
         if (answers.hasChosen("forget", request)) {
             // The first try's entry must not land after this one has been refused.

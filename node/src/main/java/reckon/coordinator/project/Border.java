@@ -39,7 +39,11 @@ public record Border(Majority majority) {
                 .orElse(Project.NONE);
         if (!project.isEmpty()) {
             Project found = find(project);
-            request.lastSeen().keySet().forEach(series -> requireIn(project, series, caller));
+            // One outside may be named beside the project's own, which may continue it.
+            request.lastSeen().keySet().stream()
+                    .filter(series ->
+                            caller.isConfined() || !request.lastSeen().containsKey(Project.fullName(project, series)))
+                    .forEach(series -> requireIn(project, series, caller));
             if (caller.isConfined()) {
                 requireInRoots(request, found, caller);
             }
