@@ -1,1 +1,1 @@
-CREATE TABLE sound AS SELECT rate, max(note) AS note, max(tariff) AS tariff FROM 'a.csv.gz' GROUP BY rate;
+CREATE TABLE sound AS SELECT rate, max(note) AS note FROM 'a.csv.gz' GROUP BY rate;

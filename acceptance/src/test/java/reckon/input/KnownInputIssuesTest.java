@@ -64,9 +64,13 @@ class KnownInputIssuesTest {
     }
 
     @Test
-    void aSubtotalWithoutALabelIsARecordLikeAnyOtherWithGaps() throws IOException {
+    void aSubtotalWithoutALabelIsNoRecord() throws IOException {
         write("a.csv", "who,x,kg/a,x,1/b,x,2/c,x,3/,,6/d,y,7/e,y,7/f,y,7/g,y,7/h,y,7");
-        assertThat(rows("a.csv")).isEqualTo(9);
+        assertThatThrownBy(() -> rows("a.csv")).hasMessageContaining("is the total");
+        write("b.csv", "who,x,kg/a,x,1/b,x,2/,,3/d,y,7/e,y,7/f,y,7/g,y,7/h,y,7");
+        ExpectedToFail.because(
+                "a sound record is too often the sum of two",
+                () -> assertThatThrownBy(() -> rows("b.csv")).hasMessageContaining("is the total"));
     }
 
     @Test
@@ -81,29 +85,6 @@ class KnownInputIssuesTest {
                     .containsExactlyInAnyOrder("2027-01-04", "2027-01-05");
             assertThatThrownBy(() -> engine.run(sql.formatted(""), InProcess.OPTIONS))
                     .hasMessageContaining("dateformat");
-        }
-    }
-
-    /** Undeclared, they are text. A report that copies them must keep them, and the column cannot tell it from these. */
-    @ParameterizedTest
-    @CsvSource(delimiter = '~', quoteCharacter = '`', textBlock = """
-            ORDER BY day DESC LIMIT 1 ~ [1] ~ types = {day: 'DATE'}, dateformat = '%m/%d/%y'
-            WHERE paid = 'true'       ~ []  ~ types = {paid: 'BOOLEAN'}
-            """)
-    void aReportMustDeclareShortYearsAndFlagsToHaveTheirMeaning(
-            String clause, String asText, String declaration, @TempDir Path folder) throws IOException {
-        try (InProcess engine = new InProcess(folder)) {
-            Files.writeString(
-                    Files.createDirectories(engine.input()).resolve("a.csv"),
-                    "id,day,paid\n1,12/31/26,no\n2,01/14/27,yes\n");
-            Function<String, List<String>> ids = options -> RunningCluster.rows("FROM '"
-                    + engine.run(
-                                    "CREATE TABLE t AS SELECT id FROM read_csv('a.csv'" + options + ") " + clause,
-                                    InProcess.OPTIONS)
-                            .output()
-                    + "/t/*.parquet'");
-            assertThat(ids.apply(", " + declaration)).containsExactly("2");
-            assertThat(ids.apply("")).hasToString(asText);
         }
     }
 

@@ -74,21 +74,13 @@ class UndeclaredColumnsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '~', quoteCharacter = '`', textBlock = """
-            0.10|0.2|2.01             ~ 0.10|0.20|2.01        ~ types = {'v': 'DECIMAL(18,2)'}
+            0.1|0.2|2.01              ~ 0.10|0.20|2.01        ~ types = {'v': 'DECIMAL(18,2)'}
             7|0.0625                  ~ 7.0000|0.0625         ~ types = {'v': 'DECIMAL(18,4)'}
             12345678901234567.89      ~ 12345678901234567.89  ~ types = {'v': 'DECIMAL(38,2)'}
             1.25E7|0.5                ~ 12500000.0|0.5        ~ types = {'v': 'DOUBLE'}
-            1.1|1.10                  ~ 1.10|1.10             ~ types = {'v': 'DECIMAL(18,2)'}
-            1E2|100                   ~ 100.0|100.0           ~ types = {'v': 'DOUBLE'}
-            t|f                       ~ true|false            ~ types = {'v': 'BOOLEAN'}
-            Yes|no|N                  ~ true|false|false      ~ types = {'v': 'BOOLEAN'}
             04.01.2027                ~ 2027-01-04            ~ types = {'v': 'DATE'}
-            04.01.27                  ~ 2027-01-04            ~ types = {'v': 'DATE'}, dateformat = '%d.%m.%y'
             01/04/2027|01/13/2027     ~ 2027-01-04|2027-01-13 ~ types = {'v': 'DATE'}, dateformat = '%m/%d/%Y'
-            12/31/26                  ~ 2026-12-31            ~ types = {'v': 'DATE'}, dateformat = '%m/%d/%y'
             13/01/2027 10:15          ~ 2027-01-13 10:15:00   ~ types = {'v': 'TIMESTAMP'}, timestampformat = '%d/%m/%Y %H:%M'
-            2027-01-04|00.00.0000     ~ 2027-01-04|none       ~ types = {'v': 'DATE'}, nullstr = ['', '00.00.0000']
-            $5|$12.50                 ~ $5|$12.50             ~ types = {'v': 'VARCHAR'}
             """)
     void onlyAPipelineThatBillsDeclares(String values, String declared, String line) throws IOException {
         column("a.csv", values);
@@ -106,11 +98,17 @@ class UndeclaredColumnsTest {
             9|10|0x10        ~ 9|10|0x10          ~ types = {'v': 'VARCHAR'}
             9|10|GUEST       ~ 9|10|GUEST         ~ types = {'v': 'VARCHAR'}
             9|10|n/a         ~ 9|10|none          ~ types = {'v': 'BIGINT'}, nullstr = ['', 'n/a']
-            9.5|9.50|10.25   ~ 9.50|9.50|10.25    ~ types = {'v': 'DECIMAL(18,2)'}
             9,50|10,25       ~ 9.50|10.25         ~ types = {'v': 'DECIMAL(18,2)'}, decimal_separator = ','
-            1.250,00|9,5     ~ 1250.00|9.50       ~ types = {'v': 'DECIMAL(18,2)'}, decimal_separator = ',', thousands = '.'
+            1.250,00|9,50    ~ 1250.00|9.50       ~ types = {'v': 'DECIMAL(18,2)'}, decimal_separator = ',', thousands = '.'
+            t|f                       ~ true|false            ~ types = {'v': 'BOOLEAN'}
+            Yes|no|N                  ~ true|false|false      ~ types = {'v': 'BOOLEAN'}
+            04.01.27                  ~ 2027-01-04            ~ types = {'v': 'DATE'}, dateformat = '%d.%m.%y'
+            12/31/26                  ~ 2026-12-31            ~ types = {'v': 'DATE'}, dateformat = '%m/%d/%y'
+            2027-01-04|00.00.0000     ~ 2027-01-04|none       ~ types = {'v': 'DATE'}, nullstr = ['', '00.00.0000']
+            $5|$12.50                 ~ $5|$12.50             ~ types = {'v': 'VARCHAR'}
+            8 Jan 2027|12 Jan 2027    ~ 2027-01-08|2027-01-12 ~ types = {'v': 'DATE'}, dateformat = '%d %b %Y'
             """)
-    void everyPipelineDeclaresNumbersThatWouldBeText(String values, String declared, String line) throws IOException {
+    void everyPipelineDeclaresValuesThatWouldBeText(String values, String declared, String line) throws IOException {
         column("a.csv", values);
         assertThat(adviceFor(READS_V.formatted(""))).isEqualTo(line);
         assertThat(valuesWith(line)).containsExactlyInAnyOrder(declared.split("\\|"));
@@ -126,6 +124,44 @@ class UndeclaredColumnsTest {
         String sql = READS_V.formatted("") + INDEX;
         assertThatThrownBy(() -> admit(sql)).hasMessageContaining("add either " + choices);
         assertThatThrownBy(() -> valuesWith(adviceFor(sql))).hasMessageContaining("does not fit");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '~', textBlock = """
+            1.2|1.1|1.10 ~ DECIMAL(18,2)
+            1E2|100      ~ DOUBLE
+            NO|NO        ~ BOOLEAN
+            """)
+    void theAdviceDoesNotTakeCodesForValues(String values, String type) throws IOException {
+        column("a.csv", values);
+        String line = adviceFor(READS_V.formatted("") + INDEX);
+        assertThat(line).isEqualTo("types = {'v': '" + type + " or VARCHAR'}");
+        assertThatThrownBy(() -> valuesWith(line)).isInstanceOf(ReckonException.class);
+        assertThat(valuesWith(line.replace(type + " or ", ""))).containsExactlyInAnyOrder(values.split("\\|"));
+    }
+
+    @Test
+    void aReportNeverMergesTwoSpellingsOfAFraction() throws IOException {
+        column("a.csv", "1.1");
+        column("b.csv", "1.10");
+        assertThat(adviceFor(READS_V.formatted(""))).contains("or VARCHAR");
+        column("b.csv", "1.25|3|4.0|".repeat(100_000) + "1.10");
+        assertThatThrownBy(() -> engine.run(READS_V.formatted(""), InProcess.OPTIONS))
+                .hasMessageContainingAll("b.csv: line 300002", "types");
+        column("a.csv", "12.50|9.95|0");
+        column("b.csv", "1.125|3.00");
+        var _ = admit(READS_V.formatted(""));
+        engine.check(READS_V.formatted(""), InProcess.OPTIONS);
+    }
+
+    @Test
+    void norThoseOfTwoSources() throws IOException {
+        column("a.csv", "1.1");
+        column("b.csv", "1.10");
+        ExpectedToFail.because(
+                "each source's spellings are judged apart",
+                () -> assertThatThrownBy(() -> admit("CREATE TABLE t AS SELECT v FROM 'a.csv' UNION SELECT v FROM 'b.csv'"))
+                        .hasMessageContaining("types"));
     }
 
     @Test

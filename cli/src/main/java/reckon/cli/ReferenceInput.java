@@ -141,6 +141,7 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
         Planning.refuseCopies(pipeline, read, catalog, delivery, files);
         catalog.check(read);
         catalog.requireDeclared(pipeline, read, sql);
+        var _ = catalog.withStrictTexts(pipeline, () -> read);
     }
 
     @Override

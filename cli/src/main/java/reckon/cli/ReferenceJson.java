@@ -1,5 +1,6 @@
 package reckon.cli;
 
+import reckon.input.format.FolderKeys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.ZstdInputStream;
@@ -65,7 +66,7 @@ final class ReferenceJson {
                 column -> "CAST(CAST(%s AS %s) AS %s) AS c%d"
                         .formatted(
                                 Objects.requireNonNullElse(
-                                        pin.constantOf(column.name(), column.type()), Sql.identifier(column.name())),
+                                        pin.constantOf(column.name(), column.type()), storedOrOfFolder(column, pin)),
                                 column.type().sql(),
                                 SourceCopy.storedAs(column.type()).sql(),
                                 column.id()));
@@ -86,6 +87,15 @@ final class ReferenceJson {
             LoggerFactory.getLogger(ReferenceJson.class)
                     .warn("{} is read by Reckon's own reader: {}", pin.file().path(), e.getMessage());
         }
+    }
+
+    private static String storedOrOfFolder(Column column, Pin pin) {
+        String stored = Sql.identifier(column.name());
+        String spelled = pin.folderKeys().get(Layout.keyOf(column.name()));
+        return spelled == null
+                ? stored
+                : "coalesce(CAST(%s AS %s), %s)"
+                        .formatted(stored, column.type().sql(), FolderKeys.valueOf(pin.file().path(), column.name(), spelled, column.type()));
     }
 
     private static Type asTexts(Type type) {

@@ -1,5 +1,6 @@
 package reckon.input;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.plan.ReckonException.Kind.DATA;
 
@@ -49,7 +50,7 @@ class CsvEndLinesTest extends InputFixture {
                 "id,ward,kg/S1,Anatomy,10/Subtotal Anatomy,,10~3~total",
                 "id,who,kg/S1,a,10/S2,b,20/Records exported,,2~4~a note",
                 "who,x,kg/Acme,a,10/Beta,b,20/Grand total incl. VAT,,35.7~4~total",
-                "who,x,kg/a,x,1/b,x,2/c,x,3/,,6/d,y,7/e,y,3/f,y,4/,,14~9~total",
+                "who,x,kg/a,x,1/b,x,2/c,x,3/,,6/d,y,7/e,y,3/f,y,4/,,14~5~total",
                 "depot,who,kg/Kiel,A,10/Kiel,B,20/Kiel,,30/Ulm,C,2/Ulm,E,3/Ulm,D,6/Ulm,,11~8~total",
                 "who,city/Acme,Kiel//depot,manager/North,Ann~4~second table",
                 "Who,Kg/Acme,1/Beta,2/,/Who,Manager/Acme,Ann~5~second table",
@@ -180,5 +181,28 @@ class CsvEndLinesTest extends InputFixture {
         input.write("a.csv", text.replace('/', '\n'));
         assertFails(DATA, () -> input.scan(input.pin("a.csv")), "second table");
         assertThat(input.scan(input.pin("a.csv", "only_records", "true"))).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '~', textBlock = """
+            S1,Total Oil,5 ~ 600
+            S1,Sommer KG,5 ~ 10001
+            ,,5            ~ 10001
+            Total Oil,,5   ~ 600
+            """)
+    void noNumberOfLookAlikesHidesATotal(String record, int times) throws Exception {
+        String above = "id,note,kg\n" + "S0,x,7\n".repeat(20) + (record + "\nS2,y,6\n").repeat(times);
+        String below = "S2,y,6\n".repeat(20);
+        input.write("a.csv", above + below);
+        assertThat(input.scan(input.pin("a.csv"), "kg").size()).isEqualTo(40 + 2 * times);
+        input.write("a.csv", above + "Total,," + (140 + 11 * times) + "\n" + below);
+        assertFails(DATA, () -> input.scan(input.pin("a.csv"), "kg"), "is the total");
+    }
+
+    @Test
+    void linesThatAreTooManyToCheckAreRefused() throws Exception {
+        input.write("a.csv", "who,note,kg,cents\n" + "a,x,1,7\nb,x,2,7\nTotal Oil,,3,5\n".repeat(600) + "c,y,1,7\n".repeat(9));
+        assertFails(DATA, () -> input.scan(input.pin("a.csv"), "kg"), "too many to check", "only_records");
+        assertThat(input.scan(input.pin("a.csv", "only_records", "true"), "kg").size()).isEqualTo(1809);
     }
 }

@@ -1,5 +1,7 @@
 package reckon.parquet;
 
+import java.util.function.Function;
+import java.util.Objects;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -50,12 +52,17 @@ public record LegacyCalendar(
                 }
             }
         }
-        String version = marks.getOrDefault(VERSION, "");
+        return of(marks::get);
+    }
+
+    /** @param marks by key, what a Parquet file's footer or an Avro file's header has */
+    public static LegacyCalendar of(Function<String, @Nullable String> marks) {
+        String version = Objects.requireNonNullElse(marks.apply(VERSION), "");
         boolean second = version.startsWith("2.");
         return new LegacyCalendar(
-                second || marks.containsKey(DATES),
-                second || version.startsWith("3.0.") || marks.containsKey(INT96),
-                marks.get(ZONE));
+                second || marks.apply(DATES) != null,
+                second || version.startsWith("3.0.") || marks.apply(INT96) != null,
+                marks.apply(ZONE));
     }
 
     /** The stored value from which on both calendars agree. Empty if they do for all values of this leaf. */
@@ -79,12 +86,20 @@ public record LegacyCalendar(
                 if (values[row] < limit) {
                     if (values[row] != stored) {
                         stored = values[row];
-                        meant = leaf == Leaf.DATE ? day(stored) : instant(stored);
+                        meant = meant(leaf, stored);
                     }
                     values[row] = meant;
                 }
             }
         });
+    }
+
+    /** The same for one value. */
+    public long meant(Leaf leaf, long stored) {
+        if (stored >= agreesFrom(leaf).orElse(Long.MIN_VALUE)) {
+            return stored;
+        }
+        return leaf == Leaf.DATE ? day(stored) : instant(stored);
     }
 
     private static long day(long stored) {

@@ -43,6 +43,22 @@ class DepotsTest {
     }
 
     @Test
+    void aBillRefusesARenamedKeyAndAnEmptyUpload() throws IOException {
+        write("renamed/a.json", "{\"id\":1,\"cents\":5}\n{\"id\":2,\"amount\":7}\n");
+        String sql = """
+                CREATE TABLE t AS FROM read_json('renamed/*.json', columns = {id: 'INT', cents: 'INT'}%s);
+                CREATE UNIQUE INDEX renamed_ids ON t (id);
+                """;
+        assertThat(cluster.run("renamed", sql.formatted("")).json().path("error").asString())
+                .contains("a.json: line 2", "optional_keys = ['cents']");
+        String allowed = sql.formatted(", optional_keys = ['cents']");
+        write("renamed/b.json", "");
+        assertThat(cluster.run("renamed", allowed).json().path("error").asString()).contains("b.json has zero bytes");
+        write("renamed/b.json", "\n");
+        assertThat(table(cluster.run("renamed", allowed).expect(0).json(), "t")).containsExactly("1,5", "2,null");
+    }
+
+    @Test
     void nestedJsonIsExactAndTheReferenceAgreesByItself() throws IOException {
         write("kafka/depot=7/a.json", """
                 {"id":1,"Fee":{"amount":1234567890123456.78,"tags":{"a":1}},"legs":[{"km":1.5},null],"raw":{"x": 1.0}}

@@ -63,9 +63,9 @@ record AvroPieces(Pin pin, OpenFile file) implements Pieces {
                 position -> new StoredColumn(
                         position, "c" + position, fields.get(position).type()));
         StringBuilder lines = new StringBuilder();
-        try (AvroRows window =
-                new AvroRows(new Container(file, rangeOf(piece, pin.file().pieces()), false), columns)) {
-            int[] all = IntStream.range(0, window.advance(rows)).toArray();
+        Container blocks = new Container(file, rangeOf(piece, piece + 1), false);
+        try (AvroRows window = new AvroRows(blocks, columns)) {
+            int[] all = IntStream.range(0, blocks.startsSmall() ? window.advance(rows) : 0).toArray();
             for (int row : all) {
                 Map<String, @Nullable String> texts = new HashMap<>(Map.of("_", ""));
                 for (int i = 0; i < columns.size(); i++) {
@@ -79,7 +79,7 @@ record AvroPieces(Pin pin, OpenFile file) implements Pieces {
                 lines.append(Json.TEXT.writeValueAsString(texts)).append('\n');
             }
         } catch (ReckonException e) {
-            if (e.kind() != ReckonException.Kind.DATA) {
+            if (e.kind() != ReckonException.Kind.DATA && e.kind() != ReckonException.Kind.MEMORY) {
                 throw e;
             }
             LoggerFactory.getLogger(AvroPieces.class)

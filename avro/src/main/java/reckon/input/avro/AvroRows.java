@@ -34,7 +34,7 @@ final class AvroRows implements FileRows {
             } else {
                 positions.add(position);
                 values.add(new Values(own.name(), uses.getFirst().type()));
-                readers.add(ValueReader.of(own.schema(), values.getLast()));
+                readers.add(ValueReader.of(own.schema(), values.getLast(), container.calendar()));
             }
         }
         record = ValueReader.inTurn(readers);

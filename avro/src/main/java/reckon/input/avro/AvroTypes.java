@@ -1,5 +1,7 @@
 package reckon.input.avro;
 
+import reckon.input.format.Layout;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.apache.avro.LogicalType;
@@ -62,6 +64,26 @@ final class AvroTypes {
         List<Type> types =
                 schemas.stream().flatMap(each -> of(each, within).stream()).toList();
         return Optional.of(types).filter(_ -> types.size() == schemas.size());
+    }
+
+    /** Another branch of the union that only its name may tell from this one. */
+    static Optional<Schema> twinOf(Schema branch, Schema union) {
+        return union.getTypes().stream()
+                .filter(other -> other.getType() == branch.getType() && !other.getFullName().equals(branch.getFullName()))
+                .filter(other -> switch (branch.getType()) {
+                    case RECORD -> !hasOwnValue(branch, other) && !hasOwnValue(other, branch);
+                    case ENUM -> !Collections.disjoint(branch.getEnumSymbols(), other.getEnumSymbols());
+                    default ->
+                        branch.getFixedSize() == other.getFixedSize() || !ofScalar(branch).equals(Type.BLOB);
+                })
+                .findFirst();
+    }
+
+    /** Whether it has a field that is never NULL, and that the other record lacks. */
+    private static boolean hasOwnValue(Schema record, Schema other) {
+        List<String> keys = Lists.map(other.getFields(), field -> Layout.keyOf(field.name()));
+        return record.getFields().stream()
+                .anyMatch(field -> !field.schema().isNullable() && !keys.contains(Layout.keyOf(field.name())));
     }
 
     static String logicalName(Schema schema) {

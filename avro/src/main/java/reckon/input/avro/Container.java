@@ -1,5 +1,6 @@
 package reckon.input.avro;
 
+import reckon.parquet.LegacyCalendar;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.io.IOException;
@@ -26,7 +27,15 @@ final class Container {
     /** Its two numbers, what any codec makes of nothing, and its marker. */
     private static final int MOST_EMPTY_BLOCK_BYTES = 80;
 
+    private static final int SEARCH_BYTES = 64 << 10;
+    /** A block is unpacked whole, which a sample is not worth beyond these. */
+    private static final int MOST_SAMPLED_BYTES = 4 << 20;
+
+    private static final int MOST_SAMPLED_ROWS = 200_000;
+
     private final OpenFile file;
+    private final StoredInput input;
+    private final byte[] marker;
     private final long end;
     private final DataFileReader<Object> reader;
     private ValueReader record = _ -> {};
@@ -40,7 +49,7 @@ final class Container {
         this.file = file;
         end = range.end();
         byte[] magic = DataFileConstants.MAGIC;
-        StoredInput input = new StoredInput(file, range, readsAll);
+        input = new StoredInput(file, range, readsAll);
         if (file.size() < magic.length || !Arrays.equals(file.read(0, magic.length), magic)) {
             throw new ReckonException(
                     DATA, "it is no Avro container file, which starts with its schema. Single messages have none.");
@@ -55,14 +64,54 @@ final class Container {
                 return this;
             }
         }));
+        marker = file.read(reader.previousSync() - MARKER_BYTES, MARKER_BYTES);
         if (range.start() > 0) {
-            var _ = guarded(() -> skipTo(range.start()));
+            var _ = guarded(() -> skipTo(range.start(), end));
         }
     }
 
-    private long skipTo(long offset) throws IOException {
-        reader.sync(offset);
-        return reader.previousSync();
+    /** Goes behind the first marker that starts in these bytes, or else to the file's end. Avro's own search reads byte by byte, and without a limit. */
+    private long skipTo(long from, long to) throws IOException {
+        long limit = Math.min(file.size(), to + MARKER_BYTES - 1);
+        long found = file.size();
+        byte[] window = new byte[SEARCH_BYTES];
+        int filled = 0;
+        input.seek(from);
+        while (input.tell() < limit) {
+            filled += input.read(window, filled, (int) Math.min(window.length - filled, limit - input.tell()));
+            int at = 0;
+            while (at + MARKER_BYTES <= filled
+                    && (window[at] != marker[0] || !Arrays.equals(window, at, at + MARKER_BYTES, marker, 0, MARKER_BYTES))) {
+                at++;
+            }
+            filled -= at;
+            if (filled >= MARKER_BYTES) {
+                found = input.tell() - filled + MARKER_BYTES;
+                break;
+            }
+            System.arraycopy(window, at, window, 0, filled);
+        }
+        reader.seek(found);
+        return found;
+    }
+
+    LegacyCalendar calendar() {
+        return LegacyCalendar.of(reader::getMetaString);
+    }
+
+    /** Of a range that has not been read, whether it starts with a block that is small enough for a sample. */
+    boolean startsSmall() {
+        long first = reader.previousSync();
+        return file.size() - first > MARKER_BYTES
+                && guarded(() -> {
+                    BinaryDecoder numbers = numbersAt(first);
+                    return numbers.readLong() <= MOST_SAMPLED_ROWS && numbers.readLong() <= MOST_SAMPLED_BYTES;
+                });
+    }
+
+    /** A block starts with its count of records and of bytes. */
+    private BinaryDecoder numbersAt(long block) {
+        return DecoderFactory.get().binaryDecoder(file.read(block, MARKER_BYTES), null);
     }
 
     Schema schema() {
@@ -72,14 +121,13 @@ final class Container {
     /** Of a whole file that has not been read: an estimate by its first block, which is 0 only if it has none. */
     long rows() {
         long first = reader.previousSync();
-        if (!Arrays.equals(
-                file.read(first - MARKER_BYTES, MARKER_BYTES), file.read(file.size() - MARKER_BYTES, MARKER_BYTES))) {
+        if (!Arrays.equals(marker, file.read(file.size() - MARKER_BYTES, MARKER_BYTES))) {
             throw damaged("it does not end with its marker", null);
         }
         if (first == file.size()) {
             return 0;
         }
-        BinaryDecoder numbers = DecoderFactory.get().binaryDecoder(file.read(first, MARKER_BYTES), null);
+        BinaryDecoder numbers = numbersAt(first);
         return guarded(() -> {
             double rows = (double) numbers.readLong();
             double share = (numbers.readLong() + MARKER_BYTES) / (double) (file.size() - first);
@@ -106,7 +154,7 @@ final class Container {
 
     private void passEmptyBlock() throws IOException {
         long start = reader.previousSync();
-        if (file.read(start, 1)[0] != 0 || skipTo(start) - start > MOST_EMPTY_BLOCK_BYTES) {
+        if (file.read(start, 1)[0] != 0 || skipTo(start, start + MOST_EMPTY_BLOCK_BYTES) - start > MOST_EMPTY_BLOCK_BYTES) {
             throw damaged("the block at byte " + start + " is not whole", null);
         }
     }
@@ -120,6 +168,16 @@ final class Container {
                 | IndexOutOfBoundsException
                 | IllegalArgumentException
                 | UnsupportedOperationException e) {
+            // The library closes a stream that fails, and then adds the error to itself.
+            if (e.getCause() instanceof OutOfMemoryError lack) {
+                throw lack;
+            }
+            if (String.valueOf(e.getMessage()).matches("(?s)(Buffer|Decompressed) size .* exceeds maximum allowed size.*")) {
+                throw new ReckonException(
+                        ReckonException.Kind.MEMORY,
+                        "one of its Avro blocks is too large to unpack in a worker's memory. Give the workers more, or have the sender write smaller blocks.",
+                        e);
+            }
             throw damaged(e.getMessage() == null ? "it ends too early" : e.getMessage(), e);
         }
     }

@@ -1,5 +1,8 @@
 package reckon.input.avro;
 
+import reckon.parquet.Leaf;
+import reckon.parquet.MalformedParquetException;
+import reckon.parquet.LegacyCalendar;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -25,11 +28,13 @@ final class Scalars {
     private final Schema schema;
     private final Type own;
     private final Values target;
+    private final LegacyCalendar calendar;
     private final Kind wanted;
     private final int fixedBytes;
     private final byte[] word = new byte[Long.BYTES];
 
-    private Scalars(Schema schema, Values target) {
+    private Scalars(Schema schema, Values target, LegacyCalendar calendar) {
+        this.calendar = calendar;
         this.schema = schema;
         this.target = target;
         own = AvroTypes.ofScalar(schema);
@@ -38,8 +43,8 @@ final class Scalars {
     }
 
     /** Empty if it has no way to the target's type. */
-    static Optional<ValueReader> of(Schema schema, Values target) {
-        return new Scalars(schema, target).reader();
+    static Optional<ValueReader> of(Schema schema, Values target, LegacyCalendar calendar) {
+        return new Scalars(schema, target, calendar).reader();
     }
 
     private Optional<ValueReader> reader() {
@@ -53,14 +58,26 @@ final class Scalars {
             case INTEGER, BIGINT, DECIMAL -> number();
             case DATE ->
                 isSame
-                        ? Optional.of(in -> target.add(in.readInt()))
-                        : when(wanted == Kind.TIMESTAMP, in -> addTime(in.readInt(), MICROS_PER_DAY));
+                        ? Optional.of(in -> target.add(day(in)))
+                        : when(wanted == Kind.TIMESTAMP, in -> addTime(day(in), MICROS_PER_DAY));
             default -> when(isSame || (own.kind() == Kind.TIMESTAMP_NS && wanted == Kind.TIMESTAMP), time());
         };
     }
 
     private static Optional<ValueReader> when(boolean fits, ValueReader reader) {
         return fits ? Optional.of(reader) : Optional.empty();
+    }
+
+    private long day(Decoder in) throws IOException {
+        return calendar.dates() ? calendar.meant(Leaf.DATE, in.readInt()) : in.readInt();
+    }
+
+    private long instant(long micros) {
+        try {
+            return calendar.meant(Leaf.INSTANT, micros);
+        } catch (MalformedParquetException withoutZone) {
+            throw target.refusal("cannot be read: " + withoutZone.getMessage());
+        }
     }
 
     private void addDouble(double value) {
@@ -155,6 +172,6 @@ final class Scalars {
                 || (wanted == Kind.TIME && (ticks < 0 || ticks > MICROS_PER_DAY))) {
             throw target.refusal("has the value " + count + ", which is no " + target.type);
         }
-        target.add(ticks);
+        target.add(calendar.dates() && own.kind() == Kind.TIMESTAMPTZ ? instant(ticks) : ticks);
     }
 }

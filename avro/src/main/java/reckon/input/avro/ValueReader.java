@@ -1,5 +1,6 @@
 package reckon.input.avro;
 
+import reckon.parquet.LegacyCalendar;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ interface ValueReader {
         };
     }
 
-    static ValueReader of(Schema schema, Values target) {
+    static ValueReader of(Schema schema, Values target, LegacyCalendar calendar) {
         if (AvroTypes.of(schema).isEmpty()) {
             return _ -> {
                 throw target.refusal(
@@ -55,14 +56,24 @@ interface ValueReader {
             case NULL -> _ -> target.addNull();
             case UNION -> {
                 ValueReader[] branches =
-                        schema.getTypes().stream().map(each -> of(each, target)).toArray(ValueReader[]::new);
+                        schema.getTypes().stream().map(each -> branch(each, schema, target, calendar)).toArray(ValueReader[]::new);
                 yield in -> branches[in.readIndex()].read(in);
             }
-            case RECORD -> kind == Kind.STRUCT ? struct(schema, target) : unlike(schema, target);
-            case ARRAY -> kind == Kind.LIST ? list(schema, target) : unlike(schema, target);
-            case MAP -> kind == Kind.MAP ? map(schema, target) : unlike(schema, target);
-            default -> Scalars.of(schema, target).orElseGet(() -> unlike(schema, target));
+            case RECORD -> kind == Kind.STRUCT ? struct(schema, target, calendar) : unlike(schema, target);
+            case ARRAY -> kind == Kind.LIST ? list(schema, target, calendar) : unlike(schema, target);
+            case MAP -> kind == Kind.MAP ? map(schema, target, calendar) : unlike(schema, target);
+            default -> Scalars.of(schema, target, calendar).orElseGet(() -> unlike(schema, target));
         };
+    }
+
+    private static ValueReader branch(Schema branch, Schema union, Values target, LegacyCalendar calendar) {
+        return AvroTypes.twinOf(branch, union)
+                .<ValueReader>map(twin -> _ -> {
+                    throw target.refusal("has a union in which " + branch.getFullName() + " and " + twin.getFullName()
+                            + " could be read as the same value. Have the sender give each a field of its own,"
+                            + " or leave the column out of the pipeline, as with SELECT * EXCLUDE");
+                })
+                .orElseGet(() -> of(branch, target, calendar));
     }
 
     private static ValueReader unlike(Schema schema, Values target) {
@@ -73,7 +84,7 @@ interface ValueReader {
     }
 
     /** A field that only other files have is NULL. */
-    private static ValueReader struct(Schema schema, Values target) {
+    private static ValueReader struct(Schema schema, Values target, LegacyCalendar calendar) {
         List<String> keys = Lists.map(Types.fieldNames(target.type), Layout::keyOf);
         Layout.checkDistinct(Lists.map(schema.getFields(), Schema.Field::name), "its record " + schema.getName());
         List<Values> absent = new ArrayList<>(target.children);
@@ -84,15 +95,15 @@ interface ValueReader {
                 return unlike(schema, target);
             }
             absent.remove(target.children.get(place));
-            steps.add(of(field.schema(), target.children.get(place)));
+            steps.add(of(field.schema(), target.children.get(place), calendar));
         }
         absent.forEach(field -> steps.add(_ -> field.addNull()));
         steps.add(_ -> target.addNested());
         return inTurn(steps);
     }
 
-    private static ValueReader list(Schema schema, Values target) {
-        ValueReader element = of(schema.getElementType(), target.children.getFirst());
+    private static ValueReader list(Schema schema, Values target, LegacyCalendar calendar) {
+        ValueReader element = of(schema.getElementType(), target.children.getFirst(), calendar);
         return in -> {
             for (long some = in.readArrayStart(); some > 0; some = in.arrayNext()) {
                 for (long i = 0; i < some; i++) {
@@ -103,8 +114,8 @@ interface ValueReader {
         };
     }
 
-    private static ValueReader map(Schema schema, Values target) {
-        ValueReader value = of(schema.getValueType(), target.children.getLast());
+    private static ValueReader map(Schema schema, Values target, LegacyCalendar calendar) {
+        ValueReader value = of(schema.getValueType(), target.children.getLast(), calendar);
         return in -> {
             Set<ByteBuffer> keys = new HashSet<>();
             for (long some = in.readMapStart(); some > 0; some = in.mapNext()) {

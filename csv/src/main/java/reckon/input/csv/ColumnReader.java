@@ -1,5 +1,6 @@
 package reckon.input.csv;
 
+import reckon.input.text.Padding;
 import static reckon.input.text.UsualValues.UNUSUAL;
 
 import java.util.Arrays;
@@ -81,6 +82,23 @@ final class ColumnReader {
         return allUsual
                 ? usual
                 : unusual.fill(usual, i -> textOf(rows[i]), i -> report(rows[i], misfits, misfit(textOf(rows[i]))));
+    }
+
+    /** The first guessed fraction that may be another spelling of one in the sample, or in any other file. It is no mere reject. */
+    Optional<BadRecord> otherwisePadded(int[] rows, int count) {
+        Integer padding = column.padding();
+        for (int i = 0; padding != null && i < count; i++) {
+            Field field = records.field(rows[i], position, false);
+            if (field != null && !Padding.fits(field.text, field.start, field.end, column.spelling().point(), padding)) {
+                return Optional.of(records.describe(
+                        rows[i],
+                        column.name(),
+                        TextFile.shown(textOf(rows[i])) + " is filled with zeros otherwise than the sample of the column "
+                                + Sql.identifier(column.name()) + ", so codes such as 1.1 and 1.10 could become one number."
+                                + " Declare its type with the option types, as VARCHAR if text is meant"));
+            }
+        }
+        return Optional.empty();
     }
 
     /** The column would not be text if the sample had had one of them. */

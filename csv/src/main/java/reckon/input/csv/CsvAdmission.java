@@ -1,5 +1,7 @@
 package reckon.input.csv;
 
+import reckon.input.text.Padding;
+import java.util.OptionalInt;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -29,7 +31,7 @@ import reckon.sql.Sql;
 final class CsvAdmission implements Settled, Guessed {
 
     private static final List<Content> RANKS =
-            List.of(Content.CODES, Content.NUMBERS, Content.VALUES, Content.WORDS, Content.NOTHING);
+            List.of(Content.CODES, Content.NUMBERS, Content.UNREAD_VALUES, Content.VALUES, Content.WORDS, Content.NOTHING);
 
     private final List<AgreedFile> surveyed;
     private final List<Source.Field> fields;
@@ -37,6 +39,7 @@ final class CsvAdmission implements Settled, Guessed {
     private final boolean trusted;
     private final Map<String, List<Layout.Field>> votes;
     private final Map<String, Guess> guesses = new LinkedHashMap<>();
+    private final Map<String, Integer> paddings = new HashMap<>();
 
     /**
      * @param surveyed as the sites described them
@@ -57,7 +60,19 @@ final class CsvAdmission implements Settled, Guessed {
                 bare * 2 <= surveyed.size(),
                 options);
         votes = CsvVoters.votesOf(surveyed);
-        fields.forEach(field -> guessOf(field).ifPresent(guess -> guesses.put(field.name(), guess)));
+        fields.forEach(field -> guessOf(field).ifPresent(guess -> guesses.put(field.name(), padded(field, guess))));
+    }
+
+    /** Notes how a guessed fraction is padded. One whose files disagree on that must be declared. */
+    private Guess padded(Source.Field field, Guess guess) {
+        if (!field.type().isFloatingPoint() && field.type().scale() == 0) {
+            return guess;
+        }
+        OptionalInt padding = Padding.of(guess.samples(), spelling().point());
+        padding.ifPresent(decimals -> paddings.put(Layout.keyOf(field.name()), decimals));
+        return padding.isPresent()
+                ? guess
+                : new Guess(Content.NUMBERS, guess.fact() + ", but only some of its values are filled with zeros", guess.samples());
     }
 
     private List<Layout.Field> votesOn(Source.Field field) {
@@ -73,7 +88,7 @@ final class CsvAdmission implements Settled, Guessed {
                 .flatMap(vote -> Stream.ofNullable(vote.guess()))
                 .toList();
         Type typed = likeliestTypeOf(field);
-        Content ofOthers = typed.isExact() || typed.isFloatingPoint() ? Content.NUMBERS : Content.VALUES;
+        Content ofOthers = typed.isExact() || typed.isFloatingPoint() ? Content.NUMBERS : Content.UNREAD_VALUES;
         return all.stream()
                 .min(Comparator.comparingInt(guess -> RANKS.indexOf(guess.content())))
                 .map(guess -> new Guess(
@@ -118,7 +133,7 @@ final class CsvAdmission implements Settled, Guessed {
                 fields,
                 column -> trusted
                         ? column.trusted()
-                        : unsampled.contains(Layout.keyOf(column.name())) ? column.asUnsampled() : column);
+                        : unsampled.contains(Layout.keyOf(column.name())) ? column.asUnsampled() : column.paddedTo(paddings.get(Layout.keyOf(column.name()))));
     }
 
     private List<AgreedFile> withLayouts(UnaryOperator<Layout> change) {

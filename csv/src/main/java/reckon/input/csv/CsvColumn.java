@@ -12,6 +12,7 @@ import reckon.plan.Type;
  * @param declared whether the pipeline gave its type
  * @param neverNull whether an empty field is an empty text, as force_not_null asks
  * @param unsampled whether it is text only because the sample had no value in it
+ * @param padding that of the sample, if it was guessed to be a fraction
  */
 public record CsvColumn(
         String name,
@@ -19,13 +20,14 @@ public record CsvColumn(
         boolean declared,
         boolean neverNull,
         Spelling spelling,
-        @Nullable Boolean unsampled) {
+        @Nullable Boolean unsampled,
+        @Nullable Integer padding) {
     CsvColumn(String name, @Nullable Type type, boolean declared, boolean neverNull, Spelling spelling) {
-        this(name, type, declared, neverNull, spelling, null);
+        this(name, type, declared, neverNull, spelling, null, null);
     }
 
     CsvColumn with(@Nullable Type otherType, Spelling otherSpelling) {
-        return new CsvColumn(name, otherType, declared, neverNull, otherSpelling, unsampled);
+        return new CsvColumn(name, otherType, declared, neverNull, otherSpelling, unsampled, padding);
     }
 
     /** It takes {@code 1.250} wherever the file shows that points mark decimals. */
@@ -36,6 +38,10 @@ public record CsvColumn(
     }
 
     public CsvColumn asUnsampled() {
-        return new CsvColumn(name, type, declared, neverNull, spelling, true);
+        return new CsvColumn(name, type, declared, neverNull, spelling, true, padding);
+    }
+
+    CsvColumn paddedTo(@Nullable Integer decimals) {
+        return new CsvColumn(name, type, declared, neverNull, spelling, unsampled, decimals);
     }
 }

@@ -190,6 +190,7 @@ final class CsvRows implements RejectRows.Finder {
         if (dialect.rules().escape() == null) {
             SparkEscapes.among(records, position, rows, count).ifPresent(this::fail);
         }
+        readers.get(column).otherwisePadded(rows, count).ifPresent(this::fail);
         return readers.get(column).read(rows, count, (_, record) -> fail(record));
     }
 
@@ -253,6 +254,8 @@ final class CsvRows implements RejectRows.Finder {
 
     @Override
     public void close() {
-        text.close();
+        try (text) {
+            subtotals.close();
+        }
     }
 }

@@ -10,12 +10,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reckon.input.format.Kept;
 import reckon.input.lines.BadRecord;
 import reckon.input.lines.TextFile;
 
 /** Finds the lines of totals that a report puts between its records. {@link EndLines} has those at its ends. */
-final class Subtotals {
+final class Subtotals implements AutoCloseable {
     /** With a gap beside it, it needs no sum to show what it is, unless more words may make it a name. */
     private static final Pattern SURE_LABEL = Pattern.compile(
             "(?iu)\\W*(sub[- ]?total|grand total|(zwischen|gesamt|end)summe|sous-total)(?<rest>[ :(].*|\\W*)");
@@ -38,11 +39,8 @@ final class Subtotals {
     /** By the last two bytes of a start. */
     private static final boolean[] MAY_END = new boolean[1 << Short.SIZE];
 
-    /** Each test of a sum reads the file again, slowly. A report shows itself by one of its first few totals. */
-    private static final int MOST_TESTS = 4;
-
-    private static final int MOST_LOOKS = 10_000;
-    private static final long MOST_BYTES_READ_AGAIN = 32 << 20;
+    /** Each test of a sum reads the file again, slowly. Only a line that is large beside all above it needs one, so few do. */
+    private static final int MOST_TESTS = 500;
 
     static {
         Arrays.stream(STARTS).forEach(start -> MAY_END[start & 0xffff] = true);
@@ -53,10 +51,9 @@ final class Subtotals {
     private final Records records;
     private final Runnable doubt;
     private int tests;
-    private int looks;
-    private long bytesReadAgain;
+    private @Nullable RecordsAbove above;
 
-    /** @param doubt is run at each suspect, and when it stops looking for them */
+    /** @param doubt is run at each suspect */
     Subtotals(TextFile file, CsvDialect dialect, Records records, Runnable doubt) {
         this.doubt = doubt;
         this.file = file;
@@ -68,59 +65,68 @@ final class Subtotals {
     Optional<BadRecord> among(int[] rows, int count, Kept kept) {
         IntStream.Builder found = IntStream.builder();
         for (int i = 0; i < count; i++) {
-            if (mayBeOne(rows[i]) && isOne(rows[i])) {
+            if (hasLabelOrGap(rows[i]) && mayBeOne(rows[i])) {
                 found.add(rows[i]);
             }
         }
-        int[] totals = found.build().toArray();
-        return Arrays.stream(totals.length == 0 ? totals : kept.among(totals).get())
-                .mapToObj(row -> EndLines.refusal(records.describe(row, "", ""), "the total of the lines above it"))
-                .findFirst();
+        int[] suspects = found.build().toArray();
+        for (int row : suspects.length == 0 ? suspects : kept.among(suspects).get()) {
+            List<String> fields = fieldsOf(row);
+            if (++tests > MOST_TESTS) {
+                return refusal(row, "one of over " + MOST_TESTS + " lines that look like totals, which are too many to check");
+            }
+            if (isSure(fields) || new TotalsLine(fields, dialect).isSubtotalAt(records.offsetOf(row), file)) {
+                return refusal(row, "the total of the lines above it");
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Optional<BadRecord> refusal(int row, String kind) {
+        return Optional.of(EndLines.refusal(records.describe(row, "", ""), kind));
+    }
+
+    private List<String> fieldsOf(int row) {
+        return EndLines.fieldsOf(records, row, dialect.columns().size());
     }
 
     /** It is asked of every row, so it makes no text. */
-    private boolean mayBeOne(int row) {
-        boolean mayTest = mayTest(row);
+    private boolean hasLabelOrGap(int row) {
         Field start = records.startOf(row, LABEL_BYTES);
         for (int at = start.start, last = 0; at < start.end; at++) {
             last = (last << Byte.SIZE) | (start.text[at] & 0xff) | SMALL_LETTERS;
             if (MAY_END[last & 0xffff] && Arrays.binarySearch(STARTS, last) >= 0) {
-                return mayTest
-                        || SURE_LABEL
-                                .matcher(String.valueOf(records.field(row, 0, false)))
-                                .matches();
+                return true;
             }
         }
-        return mayTest && records.field(row, 0, false) == null;
+        return records.field(row, 0, false) == null;
     }
 
-    private boolean mayTest(int row) {
-        return tests < MOST_TESTS
-                && looks < MOST_LOOKS
-                && bytesReadAgain + records.offsetOf(row) <= MOST_BYTES_READ_AGAIN;
-    }
-
-    private boolean isOne(int row) {
-        List<String> fields = EndLines.fieldsOf(records, row, dialect.columns().size());
+    private boolean mayBeOne(int row) {
+        List<String> fields = fieldsOf(row);
         TotalsLine totals = new TotalsLine(fields, dialect);
         if (!totals.isSuspect()) {
-            if (++looks == MOST_LOOKS) {
-                doubt.run();
-            }
             return false;
         }
         doubt.run();
-        Matcher label = SURE_LABEL.matcher(fields.getFirst());
-        if (label.matches()
-                && fields.contains("")
-                && !NAME.matcher(label.group("rest")).matches()) {
+        if (isSure(fields)) {
             return true;
         }
-        if (!mayTest(row)) {
-            return false;
+        above = above == null ? new RecordsAbove(file, dialect) : above;
+        return totals.mayBeSubtotalAt(records.offsetOf(row), above);
+    }
+
+    private static boolean isSure(List<String> fields) {
+        Matcher label = SURE_LABEL.matcher(fields.getFirst());
+        return label.matches()
+                && fields.contains("")
+                && !NAME.matcher(label.group("rest")).matches();
+    }
+
+    @Override
+    public void close() {
+        if (above != null) {
+            above.close();
         }
-        tests++;
-        bytesReadAgain += records.offsetOf(row);
-        return totals.isSubtotalAt(records.offsetOf(row), file);
     }
 }

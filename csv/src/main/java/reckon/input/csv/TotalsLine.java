@@ -1,5 +1,6 @@
 package reckon.input.csv;
 
+import java.util.function.BooleanSupplier;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -83,6 +84,23 @@ public final class TotalsLine {
         return isSumOf(stretch, outermost, 0, file);
     }
 
+    /** False if {@link #isSubtotalAt} would be. For most records, a file's first few show that they are too small for a sum. */
+    boolean mayBeSubtotalAt(long offset, RecordsAbove above) {
+        BooleanSupplier isSmall =
+                () -> Arrays.stream(amounts).allMatch(at -> above.turnover(at) >= MAX_TURNOVER * Math.abs(numbers[at]));
+        BooleanSupplier mayEndGroup = () -> label >= 0
+                && fields.contains("")
+                && positions()
+                        .filter(at -> at != label && (at < amounts[0] || !isNumber(at)))
+                        .noneMatch(at -> !fields.get(at).isEmpty() && above.haveOtherThan(at, fields.get(at)));
+        if (above.show(() -> isSmall.getAsBoolean() && !mayEndGroup.getAsBoolean(), offset)) {
+            return false;
+        }
+        return !isSmall.getAsBoolean()
+                || Arrays.stream(amounts)
+                        .anyMatch(at -> above.addendsOfGroup(label, at) > 1 && isNear(above.sumOfGroup(label, at), numbers[at]));
+    }
+
     /** Every record with a gap is a suspect here, so over a night's files a sum of a few would be met by chance. */
     boolean isSubtotalAt(long offset, TextFile file) {
         return isSumOf(new ByteRange(0, offset), false, label < 0 ? ADDENDS_BESIDE_OWN_VALUES : 0, file);
@@ -92,6 +110,8 @@ public final class TotalsLine {
         boolean mayBeSubtotal = stretch.start() == 0 && label >= 0 && fields.contains("");
         Sums all = new Sums();
         Sums part = new Sums();
+        // With the records whose label is a name, such as Total Oil.
+        Sums named = new Sums();
         // Subtotals without a label have some of its gaps.
         Sums full = new Sums();
         Groups groups = new Groups(label < 0 && stretch.start() == 0 && leastAddends == 0);
@@ -103,7 +123,11 @@ public final class TotalsLine {
                     List<String> other = EndLines.fieldsOf(records, row, fields.size());
                     if (LABEL.matcher(other.get(Math.max(0, label))).matches()) {
                         part = new Sums();
+                        if (records.offsetOf(row) >= stretch.start()) {
+                            named.add(other);
+                        }
                     } else if (records.offsetOf(row) >= stretch.start()) {
+                        named.add(other);
                         all.add(other);
                         part.add(other);
                         groups.add(other);
@@ -121,7 +145,9 @@ public final class TotalsLine {
                 }
             }
         }
-        return (all.addendsOfASum() >= leastAddends && all.areMet(outermost))
+        int least = all.lackNothingThatItLacks() ? Math.min(ADDENDS, leastAddends) : leastAddends;
+        return (all.addendsOfASum() >= least && all.areMet(outermost))
+                || (label >= 0 && named.rows > all.rows && named.addendsOfASum() >= ADDENDS_BESIDE_OWN_VALUES && named.areMet(outermost))
                 || groups.addUp()
                 || (fields.getFirst().isEmpty() && full.addendsOfASum() >= leastAddends && full.areMet(outermost))
                 || (mayBeSubtotal && !all.hasOwnText() && part.areMet(false));
@@ -191,6 +217,11 @@ public final class TotalsLine {
                 differs[at] |= !other.get(at).equals(fields.get(at));
                 hasGaps[at] |= other.get(at).isEmpty();
             }
+        }
+
+        /** Whether it is the first line without its first field, and the first with each of its other gaps. */
+        boolean lackNothingThatItLacks() {
+            return fields.getFirst().isEmpty() && positions().noneMatch(at -> fields.get(at).isEmpty() && hasGaps[at]);
         }
 
         boolean isFarBeyond(int at) {

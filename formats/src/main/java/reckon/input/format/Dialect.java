@@ -1,5 +1,6 @@
 package reckon.input.format;
 
+import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import reckon.plan.Format;
@@ -20,6 +21,15 @@ public interface Dialect {
     /** Those whose type is neither stored nor declared. */
     default List<String> guessedColumns() {
         return List.of();
+    }
+
+    /**
+     * How a pipeline that bills reads the same text files.
+     *
+     * @param read the {@link Layout#keyOf keys} of the columns that it reads
+     */
+    default Dialect forBilling(Set<String> read) {
+        return this;
     }
 
     /** No text can name a class but the {@link FileFormat#dialect} of a known format. */

@@ -13,7 +13,9 @@ import reckon.plan.Type;
 public enum Content {
     /** Mostly numbers, which would be read as text and so put 9 above 10. Every pipeline must declare them. */
     NUMBERS,
-    /** Fractions, flags, amounts with signs, or dates in other spellings. A pipeline that bills must declare them. */
+    /** Flags, amounts with signs or dates that would be read as text. Every pipeline must declare a file's. */
+    UNREAD_VALUES,
+    /** Fractions, or dates in other spellings that are read as dates. A pipeline that bills must declare them. */
     VALUES,
     NOTHING,
     CODES,
@@ -86,7 +88,8 @@ public enum Content {
     private static Content ofText(List<String> texts, boolean hasGaps) {
         List<String> lower = Lists.distinct(Lists.map(texts, text -> text.toLowerCase(Locale.ROOT)));
         if (Lists.filter(lower, FLAG).size() * 2 > lower.size()) {
-            return VALUES;
+            // Norway's code is a right text in a report.
+            return texts.equals(List.of("NO")) ? VALUES : UNREAD_VALUES;
         }
         int numbers = 0;
         int others = 0;
@@ -113,7 +116,10 @@ public enum Content {
         if (words > numbers + others || numbers + others == 0) {
             return WORDS;
         }
-        return others > numbers || areCodesWithE(texts) || (!hasGaps && sortAsNumbers(texts)) ? VALUES : NUMBERS;
+        if (others > numbers) {
+            return UNREAD_VALUES;
+        }
+        return areCodesWithE(texts) || (!hasGaps && sortAsNumbers(texts)) ? VALUES : NUMBERS;
     }
 
     /** As the bays 1E2 and 100, which spell one number, but not as 1E3 beside 900. */

@@ -15,8 +15,9 @@ import reckon.plan.Type.Kind;
  *
  * @param choices options of read_csv, under each of which the type reads the column. Several give different values.
  * @param nulls the texts that must stand for NULL
+ * @param mayBeCodes whether the type would be wrong for codes that the samples may well be, such as 1.1 and 1.10, or NO
  */
-public record Declaration(Type type, List<Map<String, String>> choices, List<String> nulls) {
+public record Declaration(Type type, List<Map<String, String>> choices, List<String> nulls, boolean mayBeCodes) {
     private static final List<Map<String, String>> NO_OPTION = List.of(Map.of());
 
     private static final List<String> DAYS = List.of(
@@ -43,7 +44,7 @@ public record Declaration(Type type, List<Map<String, String>> choices, List<Str
         List<String> nulls = Lists.filter(samples, text -> Content.NO_VALUE.test(text.strip()));
         List<String> values = Lists.filter(samples, text -> !nulls.contains(text));
         if (values.isEmpty()) {
-            return new Declaration(otherwise, NO_OPTION, nulls);
+            return new Declaration(otherwise, NO_OPTION, nulls, false);
         }
         for (List<Map<String, String>> options : List.of(NO_OPTION, otherSpellings(given))) {
             List<Map<String, String>> fitting = Lists.filter(
@@ -53,15 +54,29 @@ public record Declaration(Type type, List<Map<String, String>> choices, List<Str
                     Lists.grouped(fitting, each -> each.getOrDefault("decimal_separator", each.toString())),
                     List::getFirst);
             if (!choices.isEmpty()) {
-                return new Declaration(
-                        typeOf(values, with(given, choices.getFirst())).orElseThrow(), choices, nulls);
+                Spelling spelling = with(given, choices.getFirst());
+                Type type = typeOf(values, spelling).orElseThrow();
+                return new Declaration(type, choices, nulls, mayBeCodes(Lists.map(values, String::strip), type, spelling));
             }
         }
         return asItIs(otherwise);
     }
 
+    private static boolean mayBeCodes(List<String> values, Type type, Spelling spelling) {
+        if (type.equals(Type.BOOLEAN)) {
+            return values.stream().map(text -> text.matches("(?i)[ty1].*")).distinct().count() < 2;
+        }
+        if (!type.isFloatingPoint() && type.scale() == 0) {
+            return false;
+        }
+        List<String> digits = Lists.distinct(Lists.filter(values, text -> text.matches("\\d+(E\\d+)?")));
+        return Padding.of(values, spelling.point()).isEmpty()
+                || (digits.stream().anyMatch(text -> text.contains("E"))
+                        && digits.stream().map(Double::valueOf).distinct().count() < digits.size());
+    }
+
     public static Declaration asItIs(Type type) {
-        return new Declaration(type, NO_OPTION, List.of());
+        return new Declaration(type, NO_OPTION, List.of(), false);
     }
 
     public boolean needsOptions() {

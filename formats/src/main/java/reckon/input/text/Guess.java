@@ -41,7 +41,7 @@ public record Guess(Content content, String fact, List<String> samples) {
                 .orElse(texts.getFirst());
     }
 
-    /** Each run of digits becomes its length, and whether it is zero, may be a month, or is more. */
+    /** Each run of digits becomes its length, and whether it is zero, may be a month, or is more. A last zero shows the {@link Padding}. */
     private static String formOf(String text) {
         StringBuilder form = new StringBuilder();
         int digits = 0;
@@ -57,6 +57,6 @@ public record Guess(Content content, String fact, List<String> samples) {
                 value = 0;
             }
         }
-        return form.toString();
+        return form.append(text.strip().endsWith("0")).toString();
     }
 }

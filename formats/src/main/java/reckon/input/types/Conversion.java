@@ -145,7 +145,7 @@ public final class Conversion {
             Type clock = Type.of(Kind.TIMESTAMP);
             return "timezone('UTC', " + cast(narrowed(value, from, clock), clock) + ")";
         }
-        if (from.kind() == Kind.TIMESTAMPTZ && to.kind() == Kind.TIMESTAMP) {
+        if (from.kind() == Kind.TIMESTAMPTZ && (to.kind() == Kind.TIMESTAMP || to.kind() == Kind.TIMESTAMP_NS)) {
             return "timezone('UTC', " + value + ")";
         }
         if (from.kind() == Kind.TIMESTAMP_NS && to.kind() == Kind.TIMESTAMP) {

@@ -66,14 +66,14 @@ public final class Widening {
         return decimal.width() == MAX_DECIMAL_DIGITS ? MAX_DECIMAL_DIGITS : wholeDigits(decimal);
     }
 
-    /** In a table, the field's type says whether a time has a zone, and an unsigned integer fits value by value. */
+    /** In a table, the field's type says whether a time has a zone, and nanoseconds and unsigned integers fit value by value. */
     public static boolean fitsField(Type stored, Type field) {
         return fits(asCounted(stored), asCounted(field), true);
     }
 
     private static Type asCounted(Type type) {
         return NestedTypes.withLeaves(type, leaf -> switch (leaf.kind()) {
-            case TIMESTAMPTZ -> Type.of(Kind.TIMESTAMP);
+            case TIMESTAMPTZ, TIMESTAMP_NS -> Type.of(Kind.TIMESTAMP);
             case UINTEGER -> Type.of(Kind.INTEGER);
             case UBIGINT -> Type.BIGINT;
             default -> leaf;

@@ -1,5 +1,8 @@
 package reckon.input.catalog;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.util.Collections;
@@ -40,11 +43,17 @@ import reckon.warehouse.Warehouse;
 
 /** Pins the sources of one run. Asked twice for one source, it gives the same files. Any thread may call it. */
 public final class Catalog implements AutoCloseable {
+    /** Spark writes it even if its first task has no row. */
+    private static final Pattern FIRST_PART_OF_SPARK = Pattern.compile("(^|/)part-00000-[-\\p{XDigit}]{36}[-.]c000\\.json$");
+
     private final RunInput input;
     private final String warehouse;
     private final Database database = Database.borrowed();
     /** In the order in which they were named. Reading it does not wait for a source that is being pinned. */
     private final Map<SourceSpec, RunSource> sources = Collections.synchronizedMap(new LinkedHashMap<>());
+
+    /** If the pipeline bills, the keys of the columns that it reads of each source of text. */
+    private final Map<SourceSpec, Set<String>> billed = new ConcurrentHashMap<>();
 
     private volatile EarlierRuns published = (_, _) -> List.of();
     private volatile Optional<Tables> tables = Optional.empty();
@@ -218,8 +227,53 @@ public final class Catalog implements AutoCloseable {
     /** Leaves out the files of a table, or of earlier runs, that have no passing row. */
     public Source pin(SourceSpec spec, Expr filter) {
         synchronized (input) {
-            return sourceOf(spec).pin(filter);
+            return asBilled(sourceOf(spec).pin(filter));
         }
+    }
+
+    /**
+     * Has a pipeline that bills read its texts strictly, here and wherever they are pinned from now on. A run that is repeated or
+     * rebuilt may have been admitted without that.
+     *
+     * @param read gives its sources, with only the fields that it reads
+     */
+    public Pipeline withStrictTexts(Pipeline pipeline, Supplier<List<Source>> read) {
+        if (!pipeline.bills() || pipeline.sources().stream().noneMatch(source -> source.spec().format().isText())) {
+            return pipeline;
+        }
+        for (Source source : Lists.filter(read.get(), any -> any.spec().format().isText())) {
+            Set<String> keys = billed.computeIfAbsent(source.spec(), _ -> ConcurrentHashMap.newKeySet());
+            if (!input.trustsGuesses()) {
+                source.fields().forEach(field -> keys.add(Layout.keyOf(field.name())));
+            }
+        }
+        return pipeline.withSources(Lists.map(pipeline.sources(), this::asBilled));
+    }
+
+    private Source asBilled(Source source) {
+        Set<String> read = billed.get(source.spec());
+        return read == null ? source : Pins.withDialects(source, dialect -> dialect.forBilling(read));
+    }
+
+    /**
+     * Refuses a text of zero bytes, which a failed upload leaves, unless its sender has said that it is so.
+     *
+     * @param isVouchedFor whether the run's list has a path's size or checksum
+     */
+    public void refuseEmptyTexts(Source source, Predicate<String> isVouchedFor) {
+        admitted(source).filter(_ -> source.spec().format().isText()).stream()
+                .flatMap(found -> found.delivered().stream())
+                .filter(file -> file.file().bytes() == 0 && file.origin().checksum().isEmpty())
+                .map(file -> file.file().path())
+                .filter(path -> !isVouchedFor.test(path) && !FIRST_PART_OF_SPARK.matcher(path).find())
+                .findFirst()
+                .filter(_ -> !input.trustsGuesses() && !input.runExists())
+                .ifPresent(path -> {
+                    throw new ReckonException(
+                            ReckonException.Kind.DATA,
+                            path + " has zero bytes, as after a failed upload. Deliver it again. If it is meant to be empty,"
+                                    + " have it sent with a line feed, list its size or checksum, or leave it out with --exclude.");
+                });
     }
 
     /** The binder's failure, with its cause if that lies in the files. */

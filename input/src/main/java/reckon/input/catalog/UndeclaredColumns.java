@@ -47,12 +47,17 @@ record UndeclaredColumns(ReadOptions options, Optional<Guessed> columns, Map<Str
     }
 
     private Optional<String> ofTypes(Source read, boolean bills) {
-        List<Source.Field> doubtful = upTo(bills ? Content.VALUES : Content.NUMBERS, read.fields());
+        List<Source.Field> doubtful = bills ? upTo(Content.VALUES, read.fields()) : Lists.filter(read.fields(), this::misleadsAReport);
         String facts = doubtful.stream().limit(MAX_FACTS).map(this::factOf).collect(joining());
         String reason = bills
                 ? "A pipeline that draws numbers or has a unique index must declare its fractions, flags and dates in other spellings. "
-                : "As text, 9 is more than 10. ";
+                : "As text, 9 is more than 10 and yes is not true, and as numbers, 1.1 is 1.10. ";
         return adviceFor(read.spec(), doubtful).map(advice -> facts + reason + advice);
+    }
+
+    /** A folder's key such as {@code paid=true} is a text in other engines too. */
+    private boolean misleadsAReport(Source.Field field) {
+        return !upTo(keys.containsKey(field.name()) ? Content.NUMBERS : Content.UNREAD_VALUES, List.of(field)).isEmpty();
     }
 
     /** Those that are at least so doubtful. */
@@ -116,8 +121,8 @@ record UndeclaredColumns(ReadOptions options, Optional<Guessed> columns, Map<Str
     }
 
     private final class Advice {
-        private final Map<String, Type> types = new LinkedHashMap<>();
-        private final Map<String, Type> keyTypes = new LinkedHashMap<>();
+        private final Map<String, String> types = new LinkedHashMap<>();
+        private final Map<String, String> keyTypes = new LinkedHashMap<>();
         private final Map<String, String> spelling = new TreeMap<>();
         private final List<String> nulls = new ArrayList<>();
         private final List<String> notes = new ArrayList<>();
@@ -125,8 +130,8 @@ record UndeclaredColumns(ReadOptions options, Optional<Guessed> columns, Map<Str
         /** No option says how a folder is spelt. */
         void addKey(Source.Field key, Guess guess) {
             Declaration found = Declaration.of(guess.samples(), Spelling.PLAIN, key.type());
-            options.fields("hive_types").forEach(declared -> keyTypes.put(declared.name(), declared.type()));
-            put(keyTypes, key, found.needsOptions() ? key.type() : found.type());
+            options.fields("hive_types").forEach(declared -> keyTypes.put(declared.name(), declared.type().sql()));
+            put(keyTypes, key, found.needsOptions() ? Declaration.asItIs(key.type()) : found);
         }
 
         void addColumn(Source.Field column, Guess guess) {
@@ -151,13 +156,16 @@ record UndeclaredColumns(ReadOptions options, Optional<Guessed> columns, Map<Str
             if (nulls.addAll(found.nulls())) {
                 notes.add("The option nullstr holds for every column. ");
             }
-            files.declared().forEach(declared -> types.put(declared.name(), declared.type()));
-            put(types, column, found.type());
+            files.declared().forEach(declared -> types.put(declared.name(), declared.type().sql()));
+            put(types, column, found);
         }
 
-        private void put(Map<String, Type> into, Source.Field field, Type type) {
-            into.put(field.name(), type);
-            if (type.equals(Type.VARCHAR)) {
+        private void put(Map<String, String> into, Source.Field field, Declaration found) {
+            Type type = found.type();
+            into.put(field.name(), type.sql() + (found.mayBeCodes() ? " or VARCHAR" : ""));
+            if (found.mayBeCodes()) {
+                notes.add("Only you can tell whether " + Sql.identifier(field.name()) + " has codes, so keep one of its two types. ");
+            } else if (type.equals(Type.VARCHAR)) {
                 notes.add("No other type reads all of " + Sql.identifier(field.name())
                         + ", so convert it in SQL before it is compared or ordered. ");
             }
@@ -173,12 +181,12 @@ record UndeclaredColumns(ReadOptions options, Optional<Guessed> columns, Map<Str
             return String.join(", ", Lists.filter(parts, part -> !part.isEmpty()));
         }
 
-        private static String struct(String option, Map<String, Type> types) {
+        private static String struct(String option, Map<String, String> types) {
             return types.isEmpty()
                     ? ""
                     : types.entrySet().stream()
                             .map(each -> Sql.literal(each.getKey()) + ": "
-                                    + Sql.literal(each.getValue().sql()))
+                                    + Sql.literal(each.getValue()))
                             .collect(joining(", ", option + " = {", "}"));
         }
 

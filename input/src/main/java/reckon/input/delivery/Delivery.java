@@ -104,6 +104,11 @@ public final class Delivery {
         comparison.requireNoneReplaced();
     }
 
+    /** Whether the list has this file's size or checksum. */
+    public boolean describes(String path) {
+        return listedBytes(path) != null || checksums.containsKey(path);
+    }
+
     /** After the last check of admission. A checkpoint has the rows of the files that were listed, whichever the checks have read. */
     public void requireUntouched(List<Source> sources) {
         for (Source source : sources) {

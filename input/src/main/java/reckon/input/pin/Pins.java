@@ -1,5 +1,6 @@
 package reckon.input.pin;
 
+import reckon.input.format.Dialect;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -152,6 +153,20 @@ public final class Pins {
                 .map(all -> all.substring(file * CHECKSUM_DIGITS, (file + 1) * CHECKSUM_DIGITS))
                 .filter(digits -> !digits.isBlank())
                 .map(digits -> Integer.parseUnsignedInt(digits, RADIX));
+    }
+
+    public static Source withDialects(Source source, UnaryOperator<Dialect> change) {
+        if (!(source.pinning() instanceof Pinning.OfFiles files)) {
+            return source;
+        }
+        Pinning.Index old = files.index();
+        List<String> changed = Lists.map(old.layouts(), text -> {
+            Layout layout = Json.TEXT.readValue(text, Layout.class);
+            Dialect dialect = change.apply(layout.dialect());
+            return dialect.equals(layout.dialect()) ? text : Json.TEXT.writeValueAsString(new Layout(layout.fields(), dialect));
+        });
+        return source.with(files.with(
+                new Pinning.Index(changed, old.files(), old.filename(), old.hive(), old.unionByName(), old.copies())));
     }
 
     public static Source withAnyCopy(Source source) {

@@ -1,5 +1,7 @@
 package reckon.input.avro;
 
+import org.apache.avro.io.BinaryData;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.plan.ReckonException.Kind.DATA;
 
@@ -191,5 +193,67 @@ class AvroScanTest extends InputFixture {
         assertThat(input.scan(source, "id")).containsExactly("1");
         assertFails(DATA, () -> input.scan(source, "amount"), "does not fit DECIMAL(38,0)");
         assertFails(DATA, () -> input.scan(source, "any"), "a union of unlike types");
+    }
+
+    private Source raw(String schema, Map<String, String> marks, int rows, byte[] record) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (DataFileWriter<Object> out = new DataFileWriter<>(new GenericDatumWriter<>())) {
+            marks.forEach(out::setMeta);
+            out.setSyncInterval(1 << 26).create(new Schema.Parser().parse(schema.replace('\'', '"')), bytes);
+            for (int row = 0; row < rows; row++) {
+                out.appendEncoded(ByteBuffer.wrap(record));
+            }
+        }
+        input.write("a.avro", bytes.toByteArray());
+        return input.pin("a.avro");
+    }
+
+    private static byte[] longs(long... values) {
+        byte[] bytes = new byte[10 * values.length];
+        int length = 0;
+        for (long value : values) {
+            length += BinaryData.encodeLong(value, bytes, length);
+        }
+        return Arrays.copyOf(bytes, length);
+    }
+
+    @Test
+    void aUnionIsRefusedIfOnlyNamesTellItsBranchesApart() throws IOException {
+        String union = "[{'type':'record','name':'Charge','fields':[{'name':'cents','type':'long'}]},"
+                + "{'type':'record','name':'Refund','fields':[{'name':'%s','type':'long'}]}]";
+        Source alike = raw(union.formatted("cents"), Map.of(), 1, longs(1, 40));
+        assertFails(DATA, () -> input.scan(alike), "a union in which Refund and Charge");
+        Source unlike = raw(union.formatted("back"), Map.of(), 1, longs(1, 40));
+        assertThat(input.scan(unlike)).containsExactly("[NULL, 40]");
+        Source enums = raw(
+                "[{'type':'enum','name':'Paid','symbols':['OPEN']},{'type':'enum','name':'Owed','symbols':['OPEN']}]",
+                Map.of(),
+                1,
+                longs(0, 0));
+        assertFails(DATA, () -> input.scan(enums), "a union in which Paid and Owed");
+    }
+
+    @Test
+    void sparksLegacyCalendarIsReadAsSparkShowsIt() throws IOException {
+        String schema = "{'type':'record','name':'R','fields':[{'name':'day','type':{'type':'int','logicalType':'date'}},"
+                + "{'name':'seen','type':{'type':'long','logicalType':'timestamp-millis'}}]}";
+        String first = "SELECT DATE '0001-01-01', TIMESTAMPTZ '0001-01-01 00:00:00+00'";
+        byte[] julian = longs(-719_164, -719_164 * 86_400_000L);
+        Source legacy = raw(schema, Map.of("org.apache.spark.legacyDateTime", "", "org.apache.spark.timeZone", "UTC"), 1, julian);
+        assertThat(input.scan(legacy)).isEqualTo(input.expected(legacy, first));
+        Source modern = raw(schema, Map.of("org.apache.spark.version", "3.5.1"), 1, longs(-719_162, -719_162 * 86_400_000L));
+        assertThat(input.scan(modern)).isEqualTo(input.expected(modern, first));
+        Source withoutZone = raw(schema, Map.of("org.apache.spark.version", "2.4.8"), 1, julian);
+        assertFails(DATA, () -> input.scan(withoutZone), "legacy calendar");
+    }
+
+    @Test
+    void oneLargeBlockIsReadOnceAndGivesNoSample() throws IOException {
+        Source source = raw("{'type':'fixed','name':'Pad','size':10000}", Map.of(), 4000, new byte[10_000]);
+        assertThat(source.files().getFirst().pieces()).isEqualTo(3);
+        try (Catalog catalog = Catalog.shared(input.site, input.root.toString(), "")) {
+            assertThat(input.sampleRows(catalog, source)).isEmpty();
+        }
+        assertThat(input.scan(source).size()).isEqualTo(4000);
     }
 }

@@ -1,5 +1,7 @@
 package reckon.input.json;
 
+import reckon.input.Input;
+import reckon.input.pin.Pins;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -182,5 +184,51 @@ class JsonScanTest extends InputFixture {
 
     private Source rejectsOf(String columns) {
         return input.pin("a.json", "columns", columns, "store_rejects", "true", SourceSpec.Rejects.OPTION, "true");
+    }
+
+    private Source billed(String read, String... options) {
+        return Pins.withDialects(input.pin("a.json", options), dialect -> dialect.forBilling(Set.of(read.split(","))));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {"id":2,"v_eur":[]}          | v
+            {"id":2,"v":[{"km":1}]}      | v.fee
+            {"id":2,"v":[{"fee":{}}]}    | v.fee.cents
+            """)
+    void aPipelineThatBillsTakesNoAbsentKeyForNull(String record, String path) throws IOException {
+        input.write("a.json", "{\"id\":null,\"v\":[null,{\"fee\":null},{\"fee\":{\"cents\":null}}]}\n" + record);
+        String columns = "{id: 'INT', v: 'STRUCT(fee STRUCT(cents INT))[]'}";
+        String advice = "['" + path + "']";
+        assertFails(DATA, () -> input.scan(billed("id,v", "columns", columns)), "line 2", "optional_keys = " + advice);
+        assertThat(input.scan(billed("id,v", "columns", columns, "optional_keys", advice))).hasSize(2);
+        assertThat(input.scan(billed("id,v", "columns", columns, "union_by_name", "true"))).hasSize(2);
+        assertThat(input.scan(billed("id", "columns", columns), "id")).hasSize(2);
+        assertThat(input.scan(billed("id", "columns", columns, "store_rejects", "true"), "id")).hasSize(1);
+        assertFails(USAGE, () -> input.pin("a.json", "columns", columns, "optional_keys", "['fee']"), "names 'fee'");
+    }
+
+    @Test
+    void aRecordWithoutItsFoldersKeyHasTheFoldersValue() throws IOException {
+        String columns = "{id: 'INT', depot: 'INT'}";
+        input.write("depot=7/a.json", "{\"id\":1}\n{\"id\":2,\"depot\":7}\n");
+        assertThat(input.scan(input.pin("*/a.json", "columns", columns))).containsExactly("1, 7", "2, 7");
+        for (String other : List.of("8", "null")) {
+            input.write("depot=7/a.json", "{\"id\":1}\n{\"id\":2,\"depot\":" + other + "}\n");
+            assertFails(DATA, () -> input.scan(input.pin("*/a.json", "columns", columns)), "its folder gives");
+        }
+    }
+
+    @Test
+    void aFileOfZeroBytesMustBeVouchedFor() throws IOException {
+        input.write("a.json", "{\"id\":1}\n");
+        input.write("b.json", "");
+        input.write("c.json", "\n");
+        input.write("part-00000-0e1d2c3b-b4a5-9687-7869-5a4b3c2d1e0f-c000.json", "");
+        try (Catalog catalog = Catalog.shared(input.site, input.root.toString(), "")) {
+            Source source = catalog.pin(Input.spec("*.json", "columns", ID));
+            assertFails(DATA, () -> catalog.refuseEmptyTexts(source, _ -> false), "b.json has zero bytes");
+            catalog.refuseEmptyTexts(source, "b.json"::equals);
+        }
     }
 }

@@ -2,7 +2,6 @@ package reckon.input.json;
 
 import reckon.columns.Queries;
 import reckon.columns.Vector;
-import reckon.input.text.Spelling;
 import reckon.plan.Type;
 
 /** Turns values of sound JSON into a column of one type, exactly or not at all. */
@@ -13,11 +12,11 @@ interface Converter {
         void add(int start, int end, String advice);
     }
 
-    static Converter of(Type type, Spelling spelling, Queries queries) {
+    static Converter of(String path, Type type, JsonDialect dialect, Queries queries) {
         return switch (type.kind()) {
             case VARCHAR -> new Texts(type);
-            case STRUCT, LIST, ARRAY, MAP -> new Nested(type, child -> of(child, spelling, queries));
-            default -> new Scalars(type, spelling, queries);
+            case STRUCT, LIST, ARRAY, MAP -> new Nested(path, type, dialect, queries);
+            default -> new Scalars(type, dialect.spelling(), queries);
         };
     }
 

@@ -1,5 +1,6 @@
 package reckon.input.json;
 
+import java.util.Objects;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.util.List;
@@ -14,10 +15,15 @@ import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 
 /** What the options say. No file has a say, so all of a source's files are read alike. */
-public record JsonDialect(List<Layout.Field> columns, String dateFormat, String timestampFormat, Rejects rejects)
+public record JsonDialect(List<Layout.Field> columns, String dateFormat, String timestampFormat, Rejects rejects, RequiredKeys keys)
         implements Dialect {
     static final String AS_LINES =
             "read_json reads JSON lines, with one object on each line. For an array, jq -c '.[]' writes those";
+
+    /** The plans of earlier releases have no keys. */
+    public JsonDialect {
+        keys = Objects.requireNonNullElse(keys, RequiredKeys.NONE);
+    }
 
     /** What a scan does with a bad record. */
     public enum Rejects {
@@ -42,11 +48,21 @@ public record JsonDialect(List<Layout.Field> columns, String dateFormat, String 
         if (!Set.of("auto", "newline_delimited", "nd").contains(options.text("format", "auto"))) {
             throw new ReckonException(USAGE, "This format is not supported. " + AS_LINES + ".");
         }
+        List<Layout.Field> columns = Lists.map(options.fields("columns"), field -> new Layout.Field(field.name(), field.type()));
         return new JsonDialect(
-                Lists.map(options.fields("columns"), field -> new Layout.Field(field.name(), field.type())),
+                columns,
                 options.text("dateformat", ""),
                 options.text("timestampformat", ""),
-                options.flag("store_rejects", false) ? Rejects.SKIP : Rejects.FAIL);
+                options.flag("store_rejects", false) ? Rejects.SKIP : Rejects.FAIL,
+                RequiredKeys.of(options, columns));
+    }
+
+    /** Which rows are rejects must depend neither on what is read, nor on whether the run is made again. */
+    @Override
+    public JsonDialect forBilling(Set<String> read) {
+        List<Layout.Field> needed =
+                Lists.filter(columns, column -> rejects != Rejects.FAIL || read.contains(Layout.keyOf(column.name())));
+        return new JsonDialect(columns, dateFormat, timestampFormat, rejects, keys.requiring(needed));
     }
 
     List<String> names() {
@@ -58,6 +74,6 @@ public record JsonDialect(List<Layout.Field> columns, String dateFormat, String 
     }
 
     JsonDialect listingRejects() {
-        return new JsonDialect(columns, dateFormat, timestampFormat, Rejects.LIST);
+        return new JsonDialect(columns, dateFormat, timestampFormat, Rejects.LIST, keys);
     }
 }

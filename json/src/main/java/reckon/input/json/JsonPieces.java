@@ -1,5 +1,9 @@
 package reckon.input.json;
 
+import reckon.input.format.FolderKeys;
+import reckon.input.format.Layout;
+import reckon.plan.Json;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -56,8 +60,8 @@ final class JsonPieces implements Pieces {
                         pin.file().path(),
                         file.lines((byte) '\n'),
                         wanted,
-                        rejected -> new JsonRows(file, range, pin.layout(), List.of(), queries, rejected))
-                : new JsonRows(file, range, pin.layout(), wanted, queries, _ -> {});
+                        rejected -> new JsonRows(file, range, pin, List.of(), queries, rejected))
+                : new JsonRows(file, range, pin, wanted, queries, _ -> {});
     }
 
     private long startOf(int piece) {
@@ -97,13 +101,18 @@ final class JsonPieces implements Pieces {
                 spare);
     }
 
-    private static void write(Records records, int row, List<Integer> wanted, ByteArrayOutputStream sample) {
+    private void write(Records records, int row, List<Integer> wanted, ByteArrayOutputStream sample) {
         sample.writeBytes("{\"_\":0".getBytes(UTF_8));
         for (int position : wanted) {
             Spans values = records.column(position);
             if (values.has(row)) {
                 sample.writeBytes((",\"c" + position + "\":").getBytes(UTF_8));
                 sample.write(records.text(), values.start(row), values.end(row) - values.start(row));
+            } else {
+                Optional.ofNullable(pin.folderKeys().get(Layout.keyOf(dialect.columns().get(position).name())))
+                        .flatMap(spelled -> FolderKeys.exactText(spelled, Type.VARCHAR))
+                        .ifPresent(text -> sample.writeBytes(
+                                (",\"c" + position + "\":" + Json.TEXT.writeValueAsString(text)).getBytes(UTF_8)));
             }
         }
         sample.writeBytes("}\n".getBytes(UTF_8));

@@ -1,5 +1,11 @@
 package reckon.input.json;
 
+import reckon.columns.Values;
+import reckon.columns.BatchStream;
+import reckon.input.format.FolderKeys;
+import reckon.input.format.Pin;
+import java.util.HashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reckon.plan.ReckonException.Kind.DATA;
 
@@ -31,6 +37,9 @@ import reckon.sql.Sql;
  * on what reads it. A bad one fails the scan with its line, or is left out as a reject.
  */
 final class JsonRows implements RejectRows.Finder {
+    private final Pin pin;
+    private final Queries queries;
+    private final RequiredKeys required;
     private final TextFile file;
     private final TextFile.Text text;
     private final Records records;
@@ -41,6 +50,7 @@ final class JsonRows implements RejectRows.Finder {
     private final List<Converter> converters;
     /** By position. A text always fits, so it is made only for the rows that are asked for. */
     private final @Nullable Vector[] converted;
+    private final Map<Integer, Vector> folderValues = new HashMap<>();
     /** The rows that fit, unless all do. */
     private int @Nullable [] good;
 
@@ -48,17 +58,20 @@ final class JsonRows implements RejectRows.Finder {
     JsonRows(
             TextFile file,
             ByteRange range,
-            Layout layout,
+            Pin pin,
             List<StoredColumn> wanted,
             Queries queries,
             Consumer<BadRecord> rejected) {
-        JsonDialect dialect = JsonDialect.of(layout);
+        JsonDialect dialect = JsonDialect.of(pin.layout());
+        this.pin = pin;
+        this.queries = queries;
+        required = dialect.keys();
         this.file = file;
         this.wanted = wanted;
         this.rejected = rejected;
         storesRejects = dialect.rejects() != JsonDialect.Rejects.FAIL;
         fields = dialect.columns();
-        converters = Lists.map(fields, field -> Converter.of(field.type(), dialect.spelling(), queries));
+        converters = Lists.map(fields, field -> Converter.of(Layout.keyOf(field.name()), field.type(), dialect, queries));
         converted = new Vector[fields.size()];
         text = file.text(range);
         records = new Records(
@@ -86,6 +99,16 @@ final class JsonRows implements RejectRows.Finder {
         BitSet misfits = new BitSet();
         for (int position = 0; position < converted.length; position++) {
             Layout.Field field = fields.get(position);
+            String key = Layout.keyOf(field.name());
+            if (required.has(key) && !pin.folderKeys().containsKey(key)) {
+                Spans values = records.column(position);
+                for (int row = 0; row < records.rows(); row++) {
+                    if (!values.has(row) && !misfits.get(row)) {
+                        misfits.set(row);
+                        bad.add(records.describe(row, field.name(), "it " + required.lackOf(key)));
+                    }
+                }
+            }
             if (field.type().kind() != Type.Kind.VARCHAR) {
                 converted[position] = converters
                         .get(position)
@@ -122,6 +145,30 @@ final class JsonRows implements RejectRows.Finder {
         int[] chosen = fitting == null
                 ? rows
                 : IntStream.range(0, count).map(i -> fitting[rows[i]]).toArray();
+        Vector values = stored(position, chosen, count);
+        String inFolder = pin.folderKeys().get(Layout.keyOf(fields.get(position).name()));
+        Spans spans = records.column(position);
+        if (inFolder == null || IntStream.range(0, count).allMatch(i -> spans.has(chosen[i]))) {
+            return values;
+        }
+        // The scan compares this with the folder's value, so a record with another must show.
+        Vector ofFolder = folderValues.computeIfAbsent(position, _ -> folderValue(fields.get(position), inFolder));
+        return IntStream.range(0, count)
+                .filter(i -> spans.has(chosen[i]) && Values.compare(values, i, ofFolder, 0) != 0)
+                .mapToObj(i -> Vectors.repeat(values, i, count))
+                .findFirst()
+                .orElseGet(() -> Vectors.repeat(ofFolder, 0, count));
+    }
+
+    /** Spark leaves a folder's key out of the records. */
+    private Vector folderValue(Layout.Field field, String spelled) {
+        String sql = FolderKeys.valueOf(pin.file().path(), field.name(), spelled, field.type());
+        try (BatchStream value = queries.query("SELECT " + sql, List.of(field.type()))) {
+            return Objects.requireNonNull(value.next()).vector(0);
+        }
+    }
+
+    private Vector stored(int position, int[] chosen, int count) {
         boolean isAll = count == records.rows();
         if (fields.get(position).type().kind() == Type.Kind.VARCHAR) {
             Spans all = records.column(position);

@@ -1,14 +1,14 @@
 package reckon.input.json;
 
+import reckon.columns.Queries;
+import java.util.stream.IntStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
-import reckon.plan.Lists;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
 import reckon.sql.database.Types;
@@ -17,13 +17,19 @@ import reckon.sql.database.Types;
 final class Nested implements Converter {
     private final Type type;
     private final List<Converter> children;
+    private final List<String> paths;
+    private final RequiredKeys required;
     private final Members members;
     /** Of an ARRAY, or else -1. */
     private final int size;
 
-    Nested(Type type, Function<Type, Converter> converters) {
+    Nested(String path, Type type, JsonDialect dialect, Queries queries) {
         this.type = type;
-        children = Lists.map(type.children(), converters);
+        required = dialect.keys();
+        paths = IntStream.range(0, type.children().size()).mapToObj(child -> RequiredKeys.pathOf(path, type, child)).toList();
+        children = IntStream.range(0, paths.size())
+                .mapToObj(child -> Converter.of(paths.get(child), type.children().get(child), dialect, queries))
+                .toList();
         members = new Members(type.kind() == Kind.STRUCT ? Types.fieldNames(type) : List.of());
         String sql = type.sql();
         size = type.kind() == Kind.ARRAY ? Integer.parseInt(sql, sql.lastIndexOf('[') + 1, sql.length() - 1, 10) : -1;
@@ -57,6 +63,13 @@ final class Nested implements Converter {
         }
         List<Vector> fields = new ArrayList<>();
         for (int field = 0; field < spans.length; field++) {
+            if (required.has(paths.get(field))) {
+                for (int i = 0; i < count; i++) {
+                    if (!nulls[i] && !spans[field].has(i)) {
+                        misfits.add(values.start(i), values.end(i), "It " + required.lackOf(paths.get(field)));
+                    }
+                }
+            }
             fields.add(children.get(field).read(text, spans[field], count, misfits));
         }
         return new Vector.Structs(fields, Vectors.nullsWhere(count, row -> nulls[row]));

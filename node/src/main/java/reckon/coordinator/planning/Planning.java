@@ -164,11 +164,12 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                 new Histories(claims::history, request.waivers(), published.buildsClaims(), published.isRepeat()));
     }
 
-    /** Refuses a file that came twice, unless the pipeline takes none of its rows. It is the last check that reads files. */
+    /** Refuses an empty text, and a file that came twice unless the pipeline takes none of its rows. It is the last check that reads files. */
     public static void refuseCopies(
             Pipeline pipeline, List<Source> read, Catalog catalog, Delivery delivery, InputFiles input) {
         try (SampleTables tables = new SampleTables(catalog::sample)) {
             for (Source source : read) {
+                catalog.refuseEmptyTexts(source, delivery::describes);
                 catalog.refuseCopies(
                         source,
                         delivery.isListed(source),
@@ -211,7 +212,8 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                                     () -> isPinnedLater(spec)
                                             ? published.outline(spec, catalog::outline)
                                             : onPinned.apply(catalog.pin(spec))));
-            Pipeline bound = TimelessScans.of(pruned, request.file(), sql, settings);
+            Pipeline timeless = TimelessScans.of(pruned, request.file(), sql, settings);
+            Pipeline bound = catalog.withStrictTexts(timeless, () -> ReadFields.of(timeless));
             return bound.sources().stream()
                             .anyMatch(source ->
                                     isPinnedLater(source.spec()) && !(source.spec() instanceof SourceSpec.Claimed))

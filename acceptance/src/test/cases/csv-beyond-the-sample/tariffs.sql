@@ -1,0 +1,1 @@
+CREATE TABLE tariffs AS SELECT DISTINCT tariff FROM 'a.csv.gz';

@@ -1,0 +1,98 @@
+package reckon.input.csv;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import reckon.input.lines.TextBuffer;
+import reckon.input.lines.TextFile;
+
+/** Sums of a file's first records. It reads on only as far as a question needs, and no record twice. */
+final class RecordsAbove implements AutoCloseable {
+    private final CsvDialect dialect;
+    private final TextFile.Text text;
+    private final Records records;
+    private final double[] turnovers;
+    private final double[] sums;
+    private final long[] addends;
+    /** By column, those two as they were at its last label. */
+    private final double[][] sumsAtLabel;
+
+    private final long[][] addendsAtLabel;
+    private final boolean[] varies;
+    private @Nullable List<String> first;
+    private int row;
+
+    RecordsAbove(TextFile file, CsvDialect dialect) {
+        this.dialect = dialect;
+        int columns = dialect.columns().size();
+        turnovers = new double[columns];
+        sums = new double[columns];
+        addends = new long[columns];
+        sumsAtLabel = new double[columns][];
+        addendsAtLabel = new long[columns][];
+        Arrays.fill(sumsAtLabel, sums.clone());
+        Arrays.fill(addendsAtLabel, addends.clone());
+        varies = new boolean[columns];
+        text = file.again();
+        records = new Records(dialect, new TextBuffer(text, text.skip(dialect.firstRecord()), Integer.MAX_VALUE), _ -> {});
+    }
+
+    /** Returns whether the records before this offset are enough to show it. Offsets must ascend. */
+    boolean show(BooleanSupplier fact, long offset) {
+        while (!fact.getAsBoolean()) {
+            while (row >= records.rows()) {
+                row = 0;
+                if (!records.advance(Records.WINDOW_FIELDS)) {
+                    return false;
+                }
+            }
+            if (records.offsetOf(row) >= offset) {
+                return false;
+            }
+            add(EndLines.fieldsOf(records, row++, sums.length));
+        }
+        return true;
+    }
+
+    private void add(List<String> fields) {
+        first = first == null ? fields : first;
+        for (int at = 0; at < sums.length; at++) {
+            double number = TotalsLine.number(fields.get(at), dialect);
+            if (Math.abs(number) > 0) {
+                turnovers[at] += Math.abs(number);
+                sums[at] += number;
+                addends[at]++;
+            }
+            varies[at] |= !fields.get(at).equals(first.get(at));
+        }
+        for (int at = 0; at < sums.length; at++) {
+            if (TotalsLine.isLabel(fields.get(at))) {
+                sumsAtLabel[at] = sums.clone();
+                addendsAtLabel[at] = addends.clone();
+            }
+        }
+    }
+
+    double turnover(int at) {
+        return turnovers[at];
+    }
+
+    /** Since the last label in the given column. */
+    double sumOfGroup(int label, int at) {
+        return sums[at] - sumsAtLabel[label][at];
+    }
+
+    long addendsOfGroup(int label, int at) {
+        return addends[at] - addendsAtLabel[label][at];
+    }
+
+    boolean haveOtherThan(int at, String field) {
+        return varies[at] || (first != null && !first.get(at).equals(field));
+    }
+
+    @Override
+    public void close() {
+        text.close();
+    }
+}
