@@ -76,6 +76,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Leaving files out](leaving-files-out.md)
 - [Checks that read the pinned version](checks-read-the-pinned-version.md)
 - [The bounds of the guards on input](bounds-of-the-guards.md)
+- [Guesses in text files that no budget or sample decides](guesses-in-text-files.md)
 - [What was listed is billed, excluded or refused](listed-is-billed-or-refused.md)
 - [Stored rows and facts, as built](stored-rows.md)
 - [Preparing](preparing.md)

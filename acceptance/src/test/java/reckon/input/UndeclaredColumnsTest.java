@@ -160,7 +160,8 @@ class UndeclaredColumnsTest {
         column("b.csv", "1.10");
         ExpectedToFail.because(
                 "each source's spellings are judged apart",
-                () -> assertThatThrownBy(() -> admit("CREATE TABLE t AS SELECT v FROM 'a.csv' UNION SELECT v FROM 'b.csv'"))
+                () -> assertThatThrownBy(
+                                () -> admit("CREATE TABLE t AS SELECT v FROM 'a.csv' UNION SELECT v FROM 'b.csv'"))
                         .hasMessageContaining("types"));
     }
 

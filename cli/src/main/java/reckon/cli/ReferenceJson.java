@@ -1,6 +1,5 @@
 package reckon.cli;
 
-import reckon.input.format.FolderKeys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.ZstdInputStream;
@@ -20,6 +19,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import org.slf4j.LoggerFactory;
+import reckon.input.format.FolderKeys;
 import reckon.input.format.Layout;
 import reckon.input.format.Pin;
 import reckon.plan.Column;
@@ -95,7 +95,10 @@ final class ReferenceJson {
         return spelled == null
                 ? stored
                 : "coalesce(CAST(%s AS %s), %s)"
-                        .formatted(stored, column.type().sql(), FolderKeys.valueOf(pin.file().path(), column.name(), spelled, column.type()));
+                        .formatted(
+                                stored,
+                                column.type().sql(),
+                                FolderKeys.valueOf(pin.file().path(), column.name(), spelled, column.type()));
     }
 
     private static Type asTexts(Type type) {

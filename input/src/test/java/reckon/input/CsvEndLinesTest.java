@@ -1,10 +1,10 @@
 package reckon.input;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -201,8 +201,11 @@ class CsvEndLinesTest extends InputFixture {
 
     @Test
     void linesThatAreTooManyToCheckAreRefused() throws Exception {
-        input.write("a.csv", "who,note,kg,cents\n" + "a,x,1,7\nb,x,2,7\nTotal Oil,,3,5\n".repeat(600) + "c,y,1,7\n".repeat(9));
+        input.write(
+                "a.csv",
+                "who,note,kg,cents\n" + "a,x,1,7\nb,x,2,7\nTotal Oil,,3,5\n".repeat(600) + "c,y,1,7\n".repeat(9));
         assertFails(DATA, () -> input.scan(input.pin("a.csv"), "kg"), "too many to check", "only_records");
-        assertThat(input.scan(input.pin("a.csv", "only_records", "true"), "kg").size()).isEqualTo(1809);
+        assertThat(input.scan(input.pin("a.csv", "only_records", "true"), "kg").size())
+                .isEqualTo(1809);
     }
 }

@@ -201,7 +201,13 @@ public final class Input implements AutoCloseable {
                         .mapToObj(element -> text(lists.elements(), element))
                         .toList()
                         .toString();
-            case Vector.Structs structs -> vector.isNull(row) ? "" : structs.fields().stream().map(field -> text(field, row)).toList().toString();
+            case Vector.Structs structs ->
+                vector.isNull(row)
+                        ? ""
+                        : structs.fields().stream()
+                                .map(field -> text(field, row))
+                                .toList()
+                                .toString();
         };
         if (vector.isNull(row) && !(vector instanceof Vector.Dictionary) && !value.matches("0|0:0||\\[]")) {
             throw new AssertionError("a NULL holds " + value);

@@ -49,11 +49,15 @@ class DepotsTest {
                 CREATE TABLE t AS FROM read_json('renamed/*.json', columns = {id: 'INT', cents: 'INT'}%s);
                 CREATE UNIQUE INDEX renamed_ids ON t (id);
                 """;
-        assertThat(cluster.run("renamed", sql.formatted("")).json().path("error").asString())
+        assertThat(cluster.run("renamed", sql.formatted(""))
+                        .json()
+                        .path("error")
+                        .asString())
                 .contains("a.json: line 2", "optional_keys = ['cents']");
         String allowed = sql.formatted(", optional_keys = ['cents']");
         write("renamed/b.json", "");
-        assertThat(cluster.run("renamed", allowed).json().path("error").asString()).contains("b.json has zero bytes");
+        assertThat(cluster.run("renamed", allowed).json().path("error").asString())
+                .contains("b.json has zero bytes");
         write("renamed/b.json", "\n");
         assertThat(table(cluster.run("renamed", allowed).expect(0).json(), "t")).containsExactly("1,5", "2,null");
     }

@@ -65,7 +65,8 @@ record AvroPieces(Pin pin, OpenFile file) implements Pieces {
         StringBuilder lines = new StringBuilder();
         Container blocks = new Container(file, rangeOf(piece, piece + 1), false);
         try (AvroRows window = new AvroRows(blocks, columns)) {
-            int[] all = IntStream.range(0, blocks.startsSmall() ? window.advance(rows) : 0).toArray();
+            int[] all = IntStream.range(0, blocks.startsSmall() ? window.advance(rows) : 0)
+                    .toArray();
             for (int row : all) {
                 Map<String, @Nullable String> texts = new HashMap<>(Map.of("_", ""));
                 for (int i = 0; i < columns.size(); i++) {

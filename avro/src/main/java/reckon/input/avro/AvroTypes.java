@@ -1,12 +1,12 @@
 package reckon.input.avro;
 
-import reckon.input.format.Layout;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
+import reckon.input.format.Layout;
 import reckon.input.types.StoredTypes;
 import reckon.input.types.Widening;
 import reckon.plan.Lists;
@@ -69,12 +69,14 @@ final class AvroTypes {
     /** Another branch of the union that only its name may tell from this one. */
     static Optional<Schema> twinOf(Schema branch, Schema union) {
         return union.getTypes().stream()
-                .filter(other -> other.getType() == branch.getType() && !other.getFullName().equals(branch.getFullName()))
+                .filter(other -> other.getType() == branch.getType()
+                        && !other.getFullName().equals(branch.getFullName()))
                 .filter(other -> switch (branch.getType()) {
                     case RECORD -> !hasOwnValue(branch, other) && !hasOwnValue(other, branch);
                     case ENUM -> !Collections.disjoint(branch.getEnumSymbols(), other.getEnumSymbols());
                     default ->
-                        branch.getFixedSize() == other.getFixedSize() || !ofScalar(branch).equals(Type.BLOB);
+                        branch.getFixedSize() == other.getFixedSize()
+                                || !ofScalar(branch).equals(Type.BLOB);
                 })
                 .findFirst();
     }

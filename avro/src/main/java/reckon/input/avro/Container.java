@@ -1,6 +1,5 @@
 package reckon.input.avro;
 
-import reckon.parquet.LegacyCalendar;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.io.IOException;
@@ -16,6 +15,7 @@ import org.apache.avro.io.DecoderFactory;
 import org.jspecify.annotations.Nullable;
 import reckon.input.store.OpenFile;
 import reckon.parquet.ByteRange;
+import reckon.parquet.LegacyCalendar;
 import reckon.plan.ReckonException;
 
 /**
@@ -81,7 +81,8 @@ final class Container {
             filled += input.read(window, filled, (int) Math.min(window.length - filled, limit - input.tell()));
             int at = 0;
             while (at + MARKER_BYTES <= filled
-                    && (window[at] != marker[0] || !Arrays.equals(window, at, at + MARKER_BYTES, marker, 0, MARKER_BYTES))) {
+                    && (window[at] != marker[0]
+                            || !Arrays.equals(window, at, at + MARKER_BYTES, marker, 0, MARKER_BYTES))) {
                 at++;
             }
             filled -= at;
@@ -154,7 +155,8 @@ final class Container {
 
     private void passEmptyBlock() throws IOException {
         long start = reader.previousSync();
-        if (file.read(start, 1)[0] != 0 || skipTo(start, start + MOST_EMPTY_BLOCK_BYTES) - start > MOST_EMPTY_BLOCK_BYTES) {
+        if (file.read(start, 1)[0] != 0
+                || skipTo(start, start + MOST_EMPTY_BLOCK_BYTES) - start > MOST_EMPTY_BLOCK_BYTES) {
             throw damaged("the block at byte " + start + " is not whole", null);
         }
     }
@@ -172,7 +174,8 @@ final class Container {
             if (e.getCause() instanceof OutOfMemoryError lack) {
                 throw lack;
             }
-            if (String.valueOf(e.getMessage()).matches("(?s)(Buffer|Decompressed) size .* exceeds maximum allowed size.*")) {
+            if (String.valueOf(e.getMessage())
+                    .matches("(?s)(Buffer|Decompressed) size .* exceeds maximum allowed size.*")) {
                 throw new ReckonException(
                         ReckonException.Kind.MEMORY,
                         "one of its Avro blocks is too large to unpack in a worker's memory. Give the workers more, or have the sender write smaller blocks.",

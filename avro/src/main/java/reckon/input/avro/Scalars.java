@@ -1,8 +1,5 @@
 package reckon.input.avro;
 
-import reckon.parquet.Leaf;
-import reckon.parquet.MalformedParquetException;
-import reckon.parquet.LegacyCalendar;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -15,6 +12,9 @@ import java.util.function.Consumer;
 import org.apache.avro.Schema;
 import org.apache.avro.io.Decoder;
 import reckon.columns.Memory;
+import reckon.parquet.Leaf;
+import reckon.parquet.LegacyCalendar;
+import reckon.parquet.MalformedParquetException;
 import reckon.plan.Lists;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;

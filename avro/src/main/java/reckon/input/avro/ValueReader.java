@@ -1,6 +1,5 @@
 package reckon.input.avro;
 
-import reckon.parquet.LegacyCalendar;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.io.Decoder;
 import reckon.input.format.Layout;
+import reckon.parquet.LegacyCalendar;
 import reckon.plan.Lists;
 import reckon.plan.Type.Kind;
 import reckon.sql.database.Types;
@@ -55,8 +55,9 @@ interface ValueReader {
         return switch (schema.getType()) {
             case NULL -> _ -> target.addNull();
             case UNION -> {
-                ValueReader[] branches =
-                        schema.getTypes().stream().map(each -> branch(each, schema, target, calendar)).toArray(ValueReader[]::new);
+                ValueReader[] branches = schema.getTypes().stream()
+                        .map(each -> branch(each, schema, target, calendar))
+                        .toArray(ValueReader[]::new);
                 yield in -> branches[in.readIndex()].read(in);
             }
             case RECORD -> kind == Kind.STRUCT ? struct(schema, target, calendar) : unlike(schema, target);

@@ -1,6 +1,5 @@
 package reckon.input.csv;
 
-import reckon.input.text.Padding;
 import static reckon.input.text.UsualValues.UNUSUAL;
 
 import java.util.Arrays;
@@ -15,6 +14,7 @@ import reckon.columns.Vectors;
 import reckon.input.lines.BadRecord;
 import reckon.input.lines.TextFile;
 import reckon.input.text.Content;
+import reckon.input.text.Padding;
 import reckon.input.text.TextType;
 import reckon.input.text.UnusualValues;
 import reckon.parquet.Utf8;
@@ -89,12 +89,20 @@ final class ColumnReader {
         Integer padding = column.padding();
         for (int i = 0; padding != null && i < count; i++) {
             Field field = records.field(rows[i], position, false);
-            if (field != null && !Padding.fits(field.text, field.start, field.end, column.spelling().point(), padding)) {
+            if (field != null
+                    && !Padding.fits(
+                            field.text,
+                            field.start,
+                            field.end,
+                            column.spelling().point(),
+                            padding)) {
                 return Optional.of(records.describe(
                         rows[i],
                         column.name(),
-                        TextFile.shown(textOf(rows[i])) + " is filled with zeros otherwise than the sample of the column "
-                                + Sql.identifier(column.name()) + ", so codes such as 1.1 and 1.10 could become one number."
+                        TextFile.shown(textOf(rows[i]))
+                                + " is filled with zeros otherwise than the sample of the column "
+                                + Sql.identifier(column.name())
+                                + ", so codes such as 1.1 and 1.10 could become one number."
                                 + " Declare its type with the option types, as VARCHAR if text is meant"));
             }
         }

@@ -1,7 +1,5 @@
 package reckon.input.csv;
 
-import reckon.input.text.Padding;
-import java.util.OptionalInt;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -9,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -21,6 +20,7 @@ import reckon.input.format.ReadOptions;
 import reckon.input.format.Settled;
 import reckon.input.text.Content;
 import reckon.input.text.Guess;
+import reckon.input.text.Padding;
 import reckon.input.text.Spelling;
 import reckon.plan.Lists;
 import reckon.plan.Source;
@@ -30,8 +30,8 @@ import reckon.sql.Sql;
 /** The CSV files of one source, once its columns are settled. */
 final class CsvAdmission implements Settled, Guessed {
 
-    private static final List<Content> RANKS =
-            List.of(Content.CODES, Content.NUMBERS, Content.UNREAD_VALUES, Content.VALUES, Content.WORDS, Content.NOTHING);
+    private static final List<Content> RANKS = List.of(
+            Content.CODES, Content.NUMBERS, Content.UNREAD_VALUES, Content.VALUES, Content.WORDS, Content.NOTHING);
 
     private final List<AgreedFile> surveyed;
     private final List<Source.Field> fields;
@@ -72,7 +72,10 @@ final class CsvAdmission implements Settled, Guessed {
         padding.ifPresent(decimals -> paddings.put(Layout.keyOf(field.name()), decimals));
         return padding.isPresent()
                 ? guess
-                : new Guess(Content.NUMBERS, guess.fact() + ", but only some of its values are filled with zeros", guess.samples());
+                : new Guess(
+                        Content.NUMBERS,
+                        guess.fact() + ", but only some of its values are filled with zeros",
+                        guess.samples());
     }
 
     private List<Layout.Field> votesOn(Source.Field field) {
@@ -133,7 +136,9 @@ final class CsvAdmission implements Settled, Guessed {
                 fields,
                 column -> trusted
                         ? column.trusted()
-                        : unsampled.contains(Layout.keyOf(column.name())) ? column.asUnsampled() : column.paddedTo(paddings.get(Layout.keyOf(column.name()))));
+                        : unsampled.contains(Layout.keyOf(column.name()))
+                                ? column.asUnsampled()
+                                : column.paddedTo(paddings.get(Layout.keyOf(column.name()))));
     }
 
     private List<AgreedFile> withLayouts(UnaryOperator<Layout> change) {

@@ -35,7 +35,8 @@ final class RecordsAbove implements AutoCloseable {
         Arrays.fill(addendsAtLabel, addends.clone());
         varies = new boolean[columns];
         text = file.again();
-        records = new Records(dialect, new TextBuffer(text, text.skip(dialect.firstRecord()), Integer.MAX_VALUE), _ -> {});
+        records = new Records(
+                dialect, new TextBuffer(text, text.skip(dialect.firstRecord()), Integer.MAX_VALUE), _ -> {});
     }
 
     /** Returns whether the records before this offset are enough to show it. Offsets must ascend. */

@@ -73,7 +73,8 @@ final class Subtotals implements AutoCloseable {
         for (int row : suspects.length == 0 ? suspects : kept.among(suspects).get()) {
             List<String> fields = fieldsOf(row);
             if (++tests > MOST_TESTS) {
-                return refusal(row, "one of over " + MOST_TESTS + " lines that look like totals, which are too many to check");
+                return refusal(
+                        row, "one of over " + MOST_TESTS + " lines that look like totals, which are too many to check");
             }
             if (isSure(fields) || new TotalsLine(fields, dialect).isSubtotalAt(records.offsetOf(row), file)) {
                 return refusal(row, "the total of the lines above it");

@@ -1,8 +1,8 @@
 package reckon.input.csv;
 
-import java.util.function.BooleanSupplier;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import reckon.input.lines.TextBuffer;
@@ -98,7 +98,8 @@ public final class TotalsLine {
         }
         return !isSmall.getAsBoolean()
                 || Arrays.stream(amounts)
-                        .anyMatch(at -> above.addendsOfGroup(label, at) > 1 && isNear(above.sumOfGroup(label, at), numbers[at]));
+                        .anyMatch(at -> above.addendsOfGroup(label, at) > 1
+                                && isNear(above.sumOfGroup(label, at), numbers[at]));
     }
 
     /** Every record with a gap is a suspect here, so over a night's files a sum of a few would be met by chance. */
@@ -147,7 +148,10 @@ public final class TotalsLine {
         }
         int least = all.lackNothingThatItLacks() ? Math.min(ADDENDS, leastAddends) : leastAddends;
         return (all.addendsOfASum() >= least && all.areMet(outermost))
-                || (label >= 0 && named.rows > all.rows && named.addendsOfASum() >= ADDENDS_BESIDE_OWN_VALUES && named.areMet(outermost))
+                || (label >= 0
+                        && named.rows > all.rows
+                        && named.addendsOfASum() >= ADDENDS_BESIDE_OWN_VALUES
+                        && named.areMet(outermost))
                 || groups.addUp()
                 || (fields.getFirst().isEmpty() && full.addendsOfASum() >= leastAddends && full.areMet(outermost))
                 || (mayBeSubtotal && !all.hasOwnText() && part.areMet(false));
@@ -221,7 +225,8 @@ public final class TotalsLine {
 
         /** Whether it is the first line without its first field, and the first with each of its other gaps. */
         boolean lackNothingThatItLacks() {
-            return fields.getFirst().isEmpty() && positions().noneMatch(at -> fields.get(at).isEmpty() && hasGaps[at]);
+            return fields.getFirst().isEmpty()
+                    && positions().noneMatch(at -> fields.get(at).isEmpty() && hasGaps[at]);
         }
 
         boolean isFarBeyond(int at) {

@@ -1,8 +1,8 @@
 package reckon.input.format;
 
-import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Set;
 import reckon.plan.Format;
 import tools.jackson.databind.DatabindContext;
 import tools.jackson.databind.JavaType;

@@ -56,7 +56,8 @@ public record Declaration(Type type, List<Map<String, String>> choices, List<Str
             if (!choices.isEmpty()) {
                 Spelling spelling = with(given, choices.getFirst());
                 Type type = typeOf(values, spelling).orElseThrow();
-                return new Declaration(type, choices, nulls, mayBeCodes(Lists.map(values, String::strip), type, spelling));
+                return new Declaration(
+                        type, choices, nulls, mayBeCodes(Lists.map(values, String::strip), type, spelling));
             }
         }
         return asItIs(otherwise);
@@ -64,7 +65,11 @@ public record Declaration(Type type, List<Map<String, String>> choices, List<Str
 
     private static boolean mayBeCodes(List<String> values, Type type, Spelling spelling) {
         if (type.equals(Type.BOOLEAN)) {
-            return values.stream().map(text -> text.matches("(?i)[ty1].*")).distinct().count() < 2;
+            return values.stream()
+                            .map(text -> text.matches("(?i)[ty1].*"))
+                            .distinct()
+                            .count()
+                    < 2;
         }
         if (!type.isFloatingPoint() && type.scale() == 0) {
             return false;

@@ -18,7 +18,10 @@ public final class Padding {
     /** Empty if the texts have no one padding. Where they leave it open, a length that they all have is taken to be fixed. */
     public static OptionalInt of(List<String> texts, char point) {
         List<byte[]> all = Lists.map(texts, text -> text.strip().getBytes(UTF_8));
-        int[] lengths = all.stream().mapToInt(text -> decimals(text, 0, text.length, point)).distinct().toArray();
+        int[] lengths = all.stream()
+                .mapToInt(text -> decimals(text, 0, text.length, point))
+                .distinct()
+                .toArray();
         return IntStream.concat(lengths.length == 1 ? IntStream.empty() : IntStream.of(1), IntStream.of(lengths))
                 .map(length -> Math.max(1, length))
                 .filter(padding -> allFit(all, point, padding))

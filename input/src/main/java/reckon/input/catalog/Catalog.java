@@ -1,8 +1,5 @@
 package reckon.input.catalog;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.util.Collections;
@@ -13,8 +10,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import reckon.input.Database;
 import reckon.input.Parallel;
 import reckon.input.delivery.Copies;
@@ -44,7 +44,8 @@ import reckon.warehouse.Warehouse;
 /** Pins the sources of one run. Asked twice for one source, it gives the same files. Any thread may call it. */
 public final class Catalog implements AutoCloseable {
     /** Spark writes it even if its first task has no row. */
-    private static final Pattern FIRST_PART_OF_SPARK = Pattern.compile("(^|/)part-00000-[-\\p{XDigit}]{36}[-.]c000\\.json$");
+    private static final Pattern FIRST_PART_OF_SPARK =
+            Pattern.compile("(^|/)part-00000-[-\\p{XDigit}]{36}[-.]c000\\.json$");
 
     private final RunInput input;
     private final String warehouse;
@@ -238,7 +239,9 @@ public final class Catalog implements AutoCloseable {
      * @param read gives its sources, with only the fields that it reads
      */
     public Pipeline withStrictTexts(Pipeline pipeline, Supplier<List<Source>> read) {
-        if (!pipeline.bills() || pipeline.sources().stream().noneMatch(source -> source.spec().format().isText())) {
+        if (!pipeline.bills()
+                || pipeline.sources().stream()
+                        .noneMatch(source -> source.spec().format().isText())) {
             return pipeline;
         }
         for (Source source : Lists.filter(read.get(), any -> any.spec().format().isText())) {
@@ -263,15 +266,18 @@ public final class Catalog implements AutoCloseable {
     public void refuseEmptyTexts(Source source, Predicate<String> isVouchedFor) {
         admitted(source).filter(_ -> source.spec().format().isText()).stream()
                 .flatMap(found -> found.delivered().stream())
-                .filter(file -> file.file().bytes() == 0 && file.origin().checksum().isEmpty())
+                .filter(file ->
+                        file.file().bytes() == 0 && file.origin().checksum().isEmpty())
                 .map(file -> file.file().path())
-                .filter(path -> !isVouchedFor.test(path) && !FIRST_PART_OF_SPARK.matcher(path).find())
+                .filter(path -> !isVouchedFor.test(path)
+                        && !FIRST_PART_OF_SPARK.matcher(path).find())
                 .findFirst()
                 .filter(_ -> !input.trustsGuesses() && !input.runExists())
                 .ifPresent(path -> {
                     throw new ReckonException(
                             ReckonException.Kind.DATA,
-                            path + " has zero bytes, as after a failed upload. Deliver it again. If it is meant to be empty,"
+                            path
+                                    + " has zero bytes, as after a failed upload. Deliver it again. If it is meant to be empty,"
                                     + " have it sent with a line feed, list its size or checksum, or leave it out with --exclude.");
                 });
     }

@@ -47,7 +47,8 @@ record UndeclaredColumns(ReadOptions options, Optional<Guessed> columns, Map<Str
     }
 
     private Optional<String> ofTypes(Source read, boolean bills) {
-        List<Source.Field> doubtful = bills ? upTo(Content.VALUES, read.fields()) : Lists.filter(read.fields(), this::misleadsAReport);
+        List<Source.Field> doubtful =
+                bills ? upTo(Content.VALUES, read.fields()) : Lists.filter(read.fields(), this::misleadsAReport);
         String facts = doubtful.stream().limit(MAX_FACTS).map(this::factOf).collect(joining());
         String reason = bills
                 ? "A pipeline that draws numbers or has a unique index must declare its fractions, flags and dates in other spellings. "
@@ -57,7 +58,8 @@ record UndeclaredColumns(ReadOptions options, Optional<Guessed> columns, Map<Str
 
     /** A folder's key such as {@code paid=true} is a text in other engines too. */
     private boolean misleadsAReport(Source.Field field) {
-        return !upTo(keys.containsKey(field.name()) ? Content.NUMBERS : Content.UNREAD_VALUES, List.of(field)).isEmpty();
+        return !upTo(keys.containsKey(field.name()) ? Content.NUMBERS : Content.UNREAD_VALUES, List.of(field))
+                .isEmpty();
     }
 
     /** Those that are at least so doubtful. */
@@ -130,7 +132,9 @@ record UndeclaredColumns(ReadOptions options, Optional<Guessed> columns, Map<Str
         /** No option says how a folder is spelt. */
         void addKey(Source.Field key, Guess guess) {
             Declaration found = Declaration.of(guess.samples(), Spelling.PLAIN, key.type());
-            options.fields("hive_types").forEach(declared -> keyTypes.put(declared.name(), declared.type().sql()));
+            options.fields("hive_types")
+                    .forEach(declared ->
+                            keyTypes.put(declared.name(), declared.type().sql()));
             put(keyTypes, key, found.needsOptions() ? Declaration.asItIs(key.type()) : found);
         }
 
@@ -156,7 +160,9 @@ record UndeclaredColumns(ReadOptions options, Optional<Guessed> columns, Map<Str
             if (nulls.addAll(found.nulls())) {
                 notes.add("The option nullstr holds for every column. ");
             }
-            files.declared().forEach(declared -> types.put(declared.name(), declared.type().sql()));
+            files.declared()
+                    .forEach(declared ->
+                            types.put(declared.name(), declared.type().sql()));
             put(types, column, found);
         }
 
@@ -164,7 +170,8 @@ record UndeclaredColumns(ReadOptions options, Optional<Guessed> columns, Map<Str
             Type type = found.type();
             into.put(field.name(), type.sql() + (found.mayBeCodes() ? " or VARCHAR" : ""));
             if (found.mayBeCodes()) {
-                notes.add("Only you can tell whether " + Sql.identifier(field.name()) + " has codes, so keep one of its two types. ");
+                notes.add("Only you can tell whether " + Sql.identifier(field.name())
+                        + " has codes, so keep one of its two types. ");
             } else if (type.equals(Type.VARCHAR)) {
                 notes.add("No other type reads all of " + Sql.identifier(field.name())
                         + ", so convert it in SQL before it is compared or ordered. ");
@@ -185,8 +192,7 @@ record UndeclaredColumns(ReadOptions options, Optional<Guessed> columns, Map<Str
             return types.isEmpty()
                     ? ""
                     : types.entrySet().stream()
-                            .map(each -> Sql.literal(each.getKey()) + ": "
-                                    + Sql.literal(each.getValue()))
+                            .map(each -> Sql.literal(each.getKey()) + ": " + Sql.literal(each.getValue()))
                             .collect(joining(", ", option + " = {", "}"));
         }
 

@@ -1,6 +1,5 @@
 package reckon.input.pin;
 
-import reckon.input.format.Dialect;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -15,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.format.AgreedFile;
+import reckon.input.format.Dialect;
 import reckon.input.format.FolderKeys;
 import reckon.input.format.Layout;
 import reckon.input.format.Pin;
@@ -163,7 +163,9 @@ public final class Pins {
         List<String> changed = Lists.map(old.layouts(), text -> {
             Layout layout = Json.TEXT.readValue(text, Layout.class);
             Dialect dialect = change.apply(layout.dialect());
-            return dialect.equals(layout.dialect()) ? text : Json.TEXT.writeValueAsString(new Layout(layout.fields(), dialect));
+            return dialect.equals(layout.dialect())
+                    ? text
+                    : Json.TEXT.writeValueAsString(new Layout(layout.fields(), dialect));
         });
         return source.with(files.with(
                 new Pinning.Index(changed, old.files(), old.filename(), old.hive(), old.unionByName(), old.copies())));

@@ -1,7 +1,5 @@
 package reckon.input.avro;
 
-import org.apache.avro.io.BinaryData;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.plan.ReckonException.Kind.DATA;
 
@@ -12,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -20,6 +19,7 @@ import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.io.BinaryData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -235,13 +235,16 @@ class AvroScanTest extends InputFixture {
 
     @Test
     void sparksLegacyCalendarIsReadAsSparkShowsIt() throws IOException {
-        String schema = "{'type':'record','name':'R','fields':[{'name':'day','type':{'type':'int','logicalType':'date'}},"
-                + "{'name':'seen','type':{'type':'long','logicalType':'timestamp-millis'}}]}";
+        String schema =
+                "{'type':'record','name':'R','fields':[{'name':'day','type':{'type':'int','logicalType':'date'}},"
+                        + "{'name':'seen','type':{'type':'long','logicalType':'timestamp-millis'}}]}";
         String first = "SELECT DATE '0001-01-01', TIMESTAMPTZ '0001-01-01 00:00:00+00'";
         byte[] julian = longs(-719_164, -719_164 * 86_400_000L);
-        Source legacy = raw(schema, Map.of("org.apache.spark.legacyDateTime", "", "org.apache.spark.timeZone", "UTC"), 1, julian);
+        Source legacy = raw(
+                schema, Map.of("org.apache.spark.legacyDateTime", "", "org.apache.spark.timeZone", "UTC"), 1, julian);
         assertThat(input.scan(legacy)).isEqualTo(input.expected(legacy, first));
-        Source modern = raw(schema, Map.of("org.apache.spark.version", "3.5.1"), 1, longs(-719_162, -719_162 * 86_400_000L));
+        Source modern =
+                raw(schema, Map.of("org.apache.spark.version", "3.5.1"), 1, longs(-719_162, -719_162 * 86_400_000L));
         assertThat(input.scan(modern)).isEqualTo(input.expected(modern, first));
         Source withoutZone = raw(schema, Map.of("org.apache.spark.version", "2.4.8"), 1, julian);
         assertFails(DATA, () -> input.scan(withoutZone), "legacy calendar");

@@ -1,7 +1,5 @@
 package reckon.input.json;
 
-import reckon.input.Input;
-import reckon.input.pin.Pins;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,8 +15,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.input.Input;
 import reckon.input.InputFixture;
 import reckon.input.catalog.Catalog;
+import reckon.input.pin.Pins;
 import reckon.plan.Json;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
@@ -201,10 +201,13 @@ class JsonScanTest extends InputFixture {
         String columns = "{id: 'INT', v: 'STRUCT(fee STRUCT(cents INT))[]'}";
         String advice = "['" + path + "']";
         assertFails(DATA, () -> input.scan(billed("id,v", "columns", columns)), "line 2", "optional_keys = " + advice);
-        assertThat(input.scan(billed("id,v", "columns", columns, "optional_keys", advice))).hasSize(2);
-        assertThat(input.scan(billed("id,v", "columns", columns, "union_by_name", "true"))).hasSize(2);
+        assertThat(input.scan(billed("id,v", "columns", columns, "optional_keys", advice)))
+                .hasSize(2);
+        assertThat(input.scan(billed("id,v", "columns", columns, "union_by_name", "true")))
+                .hasSize(2);
         assertThat(input.scan(billed("id", "columns", columns), "id")).hasSize(2);
-        assertThat(input.scan(billed("id", "columns", columns, "store_rejects", "true"), "id")).hasSize(1);
+        assertThat(input.scan(billed("id", "columns", columns, "store_rejects", "true"), "id"))
+                .hasSize(1);
         assertFails(USAGE, () -> input.pin("a.json", "columns", columns, "optional_keys", "['fee']"), "names 'fee'");
     }
 

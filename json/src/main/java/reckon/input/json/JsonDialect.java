@@ -1,9 +1,9 @@
 package reckon.input.json;
 
-import java.util.Objects;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import reckon.input.format.Dialect;
 import reckon.input.format.Layout;
@@ -15,7 +15,8 @@ import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 
 /** What the options say. No file has a say, so all of a source's files are read alike. */
-public record JsonDialect(List<Layout.Field> columns, String dateFormat, String timestampFormat, Rejects rejects, RequiredKeys keys)
+public record JsonDialect(
+        List<Layout.Field> columns, String dateFormat, String timestampFormat, Rejects rejects, RequiredKeys keys)
         implements Dialect {
     static final String AS_LINES =
             "read_json reads JSON lines, with one object on each line. For an array, jq -c '.[]' writes those";
@@ -48,7 +49,8 @@ public record JsonDialect(List<Layout.Field> columns, String dateFormat, String 
         if (!Set.of("auto", "newline_delimited", "nd").contains(options.text("format", "auto"))) {
             throw new ReckonException(USAGE, "This format is not supported. " + AS_LINES + ".");
         }
-        List<Layout.Field> columns = Lists.map(options.fields("columns"), field -> new Layout.Field(field.name(), field.type()));
+        List<Layout.Field> columns =
+                Lists.map(options.fields("columns"), field -> new Layout.Field(field.name(), field.type()));
         return new JsonDialect(
                 columns,
                 options.text("dateformat", ""),

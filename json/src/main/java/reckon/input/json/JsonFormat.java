@@ -40,7 +40,14 @@ public final class JsonFormat implements FileFormat {
 
     @Override
     public Set<String> options() {
-        return Set.of("columns", "compression", "dateformat", "format", RequiredKeys.OPTION, "store_rejects", "timestampformat");
+        return Set.of(
+                "columns",
+                "compression",
+                "dateformat",
+                "format",
+                RequiredKeys.OPTION,
+                "store_rejects",
+                "timestampformat");
     }
 
     @Override

@@ -1,16 +1,15 @@
 package reckon.input.json;
 
-import reckon.input.format.FolderKeys;
-import reckon.input.format.Layout;
-import reckon.plan.Json;
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import reckon.columns.Queries;
 import reckon.input.format.FileRows;
+import reckon.input.format.FolderKeys;
+import reckon.input.format.Layout;
 import reckon.input.format.NoRows;
 import reckon.input.format.PieceTest;
 import reckon.input.format.Pieces;
@@ -25,6 +24,7 @@ import reckon.input.store.OpenFile;
 import reckon.input.text.UsualValues;
 import reckon.parquet.ByteRange;
 import reckon.parquet.Workspace;
+import reckon.plan.Json;
 import reckon.plan.Lists;
 import reckon.plan.Split;
 import reckon.plan.Type;
@@ -109,7 +109,9 @@ final class JsonPieces implements Pieces {
                 sample.writeBytes((",\"c" + position + "\":").getBytes(UTF_8));
                 sample.write(records.text(), values.start(row), values.end(row) - values.start(row));
             } else {
-                Optional.ofNullable(pin.folderKeys().get(Layout.keyOf(dialect.columns().get(position).name())))
+                Optional.ofNullable(pin.folderKeys()
+                                .get(Layout.keyOf(
+                                        dialect.columns().get(position).name())))
                         .flatMap(spelled -> FolderKeys.exactText(spelled, Type.VARCHAR))
                         .ifPresent(text -> sample.writeBytes(
                                 (",\"c" + position + "\":" + Json.TEXT.writeValueAsString(text)).getBytes(UTF_8)));

@@ -1,26 +1,26 @@
 package reckon.input.json;
 
-import reckon.columns.Values;
-import reckon.columns.BatchStream;
-import reckon.input.format.FolderKeys;
-import reckon.input.format.Pin;
-import java.util.HashMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import reckon.columns.BatchStream;
 import reckon.columns.Queries;
+import reckon.columns.Values;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
+import reckon.input.format.FolderKeys;
 import reckon.input.format.Layout;
+import reckon.input.format.Pin;
 import reckon.input.format.StoredColumn;
 import reckon.input.lines.BadRecord;
 import reckon.input.lines.RejectRows;
@@ -50,6 +50,7 @@ final class JsonRows implements RejectRows.Finder {
     private final List<Converter> converters;
     /** By position. A text always fits, so it is made only for the rows that are asked for. */
     private final @Nullable Vector[] converted;
+
     private final Map<Integer, Vector> folderValues = new HashMap<>();
     /** The rows that fit, unless all do. */
     private int @Nullable [] good;
@@ -71,7 +72,8 @@ final class JsonRows implements RejectRows.Finder {
         this.rejected = rejected;
         storesRejects = dialect.rejects() != JsonDialect.Rejects.FAIL;
         fields = dialect.columns();
-        converters = Lists.map(fields, field -> Converter.of(Layout.keyOf(field.name()), field.type(), dialect, queries));
+        converters =
+                Lists.map(fields, field -> Converter.of(Layout.keyOf(field.name()), field.type(), dialect, queries));
         converted = new Vector[fields.size()];
         text = file.text(range);
         records = new Records(

@@ -1,12 +1,12 @@
 package reckon.input.json;
 
-import reckon.columns.Queries;
-import java.util.stream.IntStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import reckon.columns.Queries;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
 import reckon.plan.Type;
@@ -26,9 +26,12 @@ final class Nested implements Converter {
     Nested(String path, Type type, JsonDialect dialect, Queries queries) {
         this.type = type;
         required = dialect.keys();
-        paths = IntStream.range(0, type.children().size()).mapToObj(child -> RequiredKeys.pathOf(path, type, child)).toList();
+        paths = IntStream.range(0, type.children().size())
+                .mapToObj(child -> RequiredKeys.pathOf(path, type, child))
+                .toList();
         children = IntStream.range(0, paths.size())
-                .mapToObj(child -> Converter.of(paths.get(child), type.children().get(child), dialect, queries))
+                .mapToObj(
+                        child -> Converter.of(paths.get(child), type.children().get(child), dialect, queries))
                 .toList();
         members = new Members(type.kind() == Kind.STRUCT ? Types.fieldNames(type) : List.of());
         String sql = type.sql();

@@ -50,12 +50,15 @@ public record RequiredKeys(List<String> optional, List<String> required) {
                 Stream.of(path),
                 IntStream.range(0, type.children().size())
                         .boxed()
-                        .flatMap(child -> withInner(pathOf(path, type, child), type.children().get(child))));
+                        .flatMap(child -> withInner(
+                                pathOf(path, type, child), type.children().get(child))));
     }
 
     /** Of a part of the value that has this path and type. */
     static String pathOf(String path, Type type, int child) {
-        return type.kind() == Type.Kind.STRUCT ? path + "." + Layout.keyOf(Types.fieldNames(type).get(child)) : path;
+        return type.kind() == Type.Kind.STRUCT
+                ? path + "." + Layout.keyOf(Types.fieldNames(type).get(child))
+                : path;
     }
 
     boolean has(String path) {
