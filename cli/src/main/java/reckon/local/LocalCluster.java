@@ -23,6 +23,7 @@ import reckon.client.Client;
 import reckon.client.ClusterView;
 import reckon.client.Endpoint;
 import reckon.coordinator.custody.Founding;
+import reckon.input.Lasting;
 import reckon.input.site.InputRoots;
 import reckon.local.Readiness.Need;
 import reckon.net.Address;
@@ -230,14 +231,8 @@ public final class LocalCluster {
     }
 
     public void store(Layout layout) throws IOException {
-        Path draft = Files.write(
-                folder.resolve("cluster.json.new"),
-                ApiJson.MAPPER.writeValueAsBytes(layout),
-                CREATE,
-                WRITE,
-                TRUNCATE_EXISTING,
-                SYNC);
-        Files.move(draft, layoutFile(), StandardCopyOption.ATOMIC_MOVE);
+        Path draft = Files.write(folder.resolve("cluster.json.new"), ApiJson.MAPPER.writeValueAsBytes(layout));
+        Lasting.putInPlace(draft, layoutFile());
     }
 
     private List<String> runningReleases() {

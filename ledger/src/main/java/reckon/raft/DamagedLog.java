@@ -51,7 +51,7 @@ final class DamagedLog {
     DamagedLog(Path group) throws IOException {
         current = group.resolve("current");
         TermIndex snapshot = soundSnapshotIn(group.resolve("sm"));
-        List<Segment> segments = segments();
+        List<Segment> segments = segments(new SyncedMark(group).read());
         List<Segment> kept = goingOnFrom(snapshot.getIndex(), segments);
         segments.reversed().stream().filter(one -> !kept.contains(one)).forEach(one -> unusable.add(one.file()));
         end = Stream.concat(Stream.of(snapshot), kept.stream().map(Segment::last))
@@ -168,19 +168,19 @@ final class DamagedLog {
         return run.isEmpty() || run.getLast().last().getIndex() < snapshotIndex ? List.of() : run;
     }
 
-    private List<Segment> segments() throws IOException {
+    private List<Segment> segments(long syncedIndex) throws IOException {
         List<Segment> segments = new ArrayList<>();
         for (Path file : filesIn(current)) {
             LogSegmentPath path = LogSegmentPath.matchLogSegment(file);
             if (path != null) {
-                segments.add(read(path));
+                segments.add(read(path, syncedIndex));
             }
         }
         segments.sort(Comparator.comparingLong(Segment::first));
         return segments;
     }
 
-    private static Segment read(LogSegmentPath path) throws IOException {
+    private static Segment read(LogSegmentPath path, long syncedIndex) throws IOException {
         // The name is log_FIRST-LAST, or log_inprogress_FIRST.
         String[] name = String.valueOf(path.getPath().getFileName()).split("[_.-]");
         boolean open = name[1].equals("inprogress");
@@ -208,7 +208,7 @@ final class DamagedLog {
             isWhole = false;
         }
         SegmentTail tail =
-                open ? SegmentTail.of(Files.readAllBytes(path.getPath()), bytesRead.get()) : SegmentTail.EMPTY;
+                open ? SegmentTail.of(Files.readAllBytes(path.getPath()), bytesRead.get(), entries.getLast().getIndex() < syncedIndex) : SegmentTail.EMPTY;
         return new Segment(path.getPath(), first, entries.getLast(), isWhole, tail, memberships);
     }
 

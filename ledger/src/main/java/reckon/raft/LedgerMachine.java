@@ -44,6 +44,7 @@ final class LedgerMachine extends BaseStateMachine {
     private long changedAt = -1;
     private volatile @Nullable RaftStorage locked;
     private volatile @Nullable Path segments;
+    private volatile @Nullable SyncedMark synced;
     private volatile @Nullable Throwable failure;
 
     LedgerMachine(Observer observer) {
@@ -93,6 +94,9 @@ final class LedgerMachine extends BaseStateMachine {
         super.initialize(server, group, storage);
         segments = storage.getStorageDir().getCurrentDir().toPath();
         snapshots.init(storage);
+        SyncedMark mark = new SyncedMark(storage.getStorageDir().getRoot().toPath());
+        mark.createIfMissing();
+        synced = mark;
         MemberFolder.syncUpwards(storage.getStorageDir().getRoot().toPath());
         getLifeCycle().startAndTransition(() -> load(snapshots.getLatestSnapshot()));
     }
@@ -129,6 +133,8 @@ final class LedgerMachine extends BaseStateMachine {
         Optional<Replica.Applied> applied;
         synchronized (lock) {
             try {
+                // The library applies only what this member has synced.
+                Objects.requireNonNull(synced).write(entry.getIndex());
                 applied = replica.apply(
                         entry.getIndex(),
                         entry.getTerm(),

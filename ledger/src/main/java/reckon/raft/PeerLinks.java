@@ -39,14 +39,16 @@ final class PeerLinks implements AutoCloseable {
      * Raised whenever the ledger's records gain a field, also within one stored format: a member of an earlier release
      * would drop it from its snapshots.
      */
-    static final int RELEASE = 8;
+    static final int RELEASE = 9;
 
     enum Wish {
         REPORT,
         /** A leader is also to commit an entry without the sender, and then let it in. */
         JOIN,
         /** The operator accepts the loss of what only missing disks hold. */
-        FORCE
+        FORCE,
+        /** Only the answer's clock is wanted, and the sender's report has no effect. */
+        TIME
     }
 
     /** @param format the sender's {@link #RELEASE}; null from a release before 0.5.0 */
@@ -62,9 +64,10 @@ final class PeerLinks implements AutoCloseable {
         NOT_A_MEMBER
     }
 
-    record Answer(Report report, Leave leave, @Nullable Integer format) {
+    /** @param clockMillis the sender's time; null from a release before 0.19.0 */
+    record Answer(Report report, Leave leave, @Nullable Integer format, @Nullable Long clockMillis) {
         Answer(Report report, Leave leave) {
-            this(report, leave, RELEASE);
+            this(report, leave, RELEASE, System.currentTimeMillis());
         }
     }
 

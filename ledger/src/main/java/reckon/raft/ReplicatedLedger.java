@@ -2,6 +2,7 @@ package reckon.raft;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -149,6 +150,16 @@ public final class ReplicatedLedger implements AutoCloseable {
         return node().members();
     }
 
+    /** What the clock of each other member shows, or nothing if that member does not answer in time. */
+    public List<CompletableFuture<Optional<Instant>>> askTheTime() {
+        Question question = new Question(Wish.TIME, node().report());
+        return members().stream()
+                .filter(member -> !member.id().equals(config.id()))
+                .map(member -> links.ask(member, question)
+                        .thenApply(answer -> answer.map(Answer::clockMillis).map(Instant::ofEpochMilli)))
+                .toList();
+    }
+
     /** Asks a follower to take over. On the leader only. */
     public CompletableFuture<Void> handOver() {
         return explained("hand the leadership over", node().handOver());
@@ -262,6 +273,9 @@ public final class ReplicatedLedger implements AutoCloseable {
     }
 
     private CompletableFuture<Answer> answer(Question question) {
+        if (question.wish() == Wish.TIME) {
+            return CompletableFuture.completedFuture(new Answer(node().report(), Leave.NONE));
+        }
         known.add(question.from().member());
         absentees.saw(question.from());
         RaftNode current = node;

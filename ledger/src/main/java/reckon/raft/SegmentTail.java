@@ -13,20 +13,43 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
  */
 enum SegmentTail {
     EMPTY,
-    /** A write has stopped before its checksum, so it was never acknowledged. */
+    /** A write has stopped before its checksum, or a part of it has not reached the disk. It was never acknowledged. */
     TORN,
     /** An entry was written whole, and may have been acknowledged. */
     DAMAGED;
 
-    static SegmentTail of(byte[] segment, int from) {
-        if (IntStream.range(from, segment.length).allMatch(at -> segment[at] == 0)) {
+    /** The least that a disk writes whole. Until a sync, it stores sectors in any order. */
+    private static final int SECTOR_BYTES = 512;
+
+    /** @param wasSynced whether the entry that cannot be read is known to have been */
+    static SegmentTail of(byte[] segment, int from, boolean wasSynced) {
+        if (isBlank(segment, from, segment.length)) {
             return EMPTY;
+        }
+        if (!wasSynced && lacksASector(segment, from)) {
+            return TORN;
         }
         boolean wasFinished = checksumPlace(segment, from).stream()
                 .anyMatch(place -> ByteBuffer.wrap(segment).getInt(place) != 0);
         return wasFinished || IntStream.range(from, segment.length).anyMatch(at -> isEntry(segment, at))
                 ? DAMAGED
                 : TORN;
+    }
+
+    /** Whether a sector still has its zeros, and a later one has been written. */
+    private static boolean lacksASector(byte[] segment, int from) {
+        for (int start = from; start < segment.length; ) {
+            int end = Math.min(segment.length, (start / SECTOR_BYTES + 1) * SECTOR_BYTES);
+            if (isBlank(segment, start, end)) {
+                return !isBlank(segment, end, segment.length);
+            }
+            start = end;
+        }
+        return false;
+    }
+
+    private static boolean isBlank(byte[] segment, int from, int to) {
+        return IntStream.range(from, to).allMatch(at -> segment[at] == 0);
     }
 
     private static boolean isEntry(byte[] segment, int at) {

@@ -6,15 +6,19 @@ import static org.assertj.core.api.Assertions.fail;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.ledger.Command;
@@ -24,6 +28,7 @@ class DamagedFolderTest {
     private static final String SNAPSHOT = "snapshot\\.[0-9_]+";
     private static final String OPEN_SEGMENT = "log_inprogress_.*";
     private static final int ENTRIES = 50;
+    private static final int PAGE = 4096;
 
     enum Damage {
         BIT_IN_THE_SNAPSHOT,
@@ -127,6 +132,46 @@ class DamagedFolderTest {
             cluster.stop("c0");
             cluster.start("c0");
             cluster.awaitVoting();
+        }
+    }
+
+    /** The folder is put back to before the large entry, but for the segment, of which one page has kept its zeros. */
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 1", "true, 1"})
+    void aPageThatIsMissingNeedsAnOperatorOnlyIfItWasSynced(boolean wasSynced, int missingPage) throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 1).found()) {
+            cluster.commit(new Command.StartSeries("early", 1));
+            Path crashed = root.resolve("crashed");
+            PathUtils.copyDirectory(cluster.folder("c0"), crashed);
+            Path segment = find(crashed, OPEN_SEGMENT);
+            byte[] before = Files.readAllBytes(segment);
+            byte[] plan = new byte[5 * PAGE];
+            new Random(0).nextBytes(plan);
+            cluster.commit(new Command.Admit("night", "a", false, 0, 0, plan));
+            byte[] after = Files.readAllBytes(find(cluster.folder("c0"), OPEN_SEGMENT));
+            if (wasSynced) {
+                PathUtils.copyDirectory(cluster.folder("c0"), crashed, StandardCopyOption.REPLACE_EXISTING);
+            }
+            int page = (Arrays.mismatch(before, after) / PAGE + missingPage) * PAGE;
+            System.arraycopy(before, page, after, page, PAGE);
+            Files.write(segment, after);
+            cluster.stop("c0");
+            PathUtils.deleteDirectory(cluster.folder("c0"));
+            Files.move(crashed, cluster.folder("c0"));
+
+            cluster.start("c0");
+            ReplicatedLedger member = cluster.running.get("c0");
+            BooleanSupplier namesDamage = () -> member.standing().detail().contains("are empty or damaged");
+            cluster.await(
+                    "it decides",
+                    () -> namesDamage.getAsBoolean() || member.standing().phase() == Standing.Phase.VOTING);
+            assertThat(namesDamage.getAsBoolean()).isEqualTo(wasSynced);
+            if (!wasSynced) {
+                cluster.commit(new Command.StartSeries("late", 2));
+                cluster.stop("c0");
+                cluster.start("c0");
+                cluster.assertSeriesEverywhere(Map.of("early", 1L, "late", 2L));
+            }
         }
     }
 

@@ -135,7 +135,7 @@ record CoordinatorApi(
                 Route.postAnew("/v1/runs/*/cancel", request -> cancel(leadership.get(), request))
                         .openTo(TokenRole.ANALYST),
                 Route.slowGet("/v1/runs/*/record", request -> record(leadership.get(), request.argument())),
-                Route.post("/v1/runs/*/retire", request -> retire(leadership.get(), request)),
+                answers.once(Route.post("/v1/runs/*/retire", request -> retire(leadership.get(), request))),
                 answers.once(Route.post(
                         "/v1/series/*",
                         request -> Optional.of(moveSeries(leadership.get(), request, Command.StartSeries::new)))),
@@ -341,9 +341,16 @@ record CoordinatorApi(
                         && !majority.read(view -> view.knowsSubmission(ticket.id)))
                 .forEach(ticket -> announce(ticket.announcement()));
         if (waiting.stream().anyMatch(ticket -> !ticket.submitter.equals(caller.name()))
-                || majority.read(view -> isAnothers(key, caller.name(), view))) {
+                || majority.read(view -> hasAnothersRun(key, caller.name(), view))) {
             caller.require(TokenRole.OPERATOR, "To cancel another's run");
         }
+        List<String> spared = caller.role().includes(TokenRole.OPERATOR)
+                ? List.of()
+                : new RecordedAnswers(majority).chosenOnce("spared", request, () -> announced.stream()
+                        .map(Announcement::submitter)
+                        .filter(name -> !name.equals(caller.name()))
+                        .distinct()
+                        .toList());
         Reply reply = majority.apply(new Command.Cancel(
                 key,
                 waiting.stream().map(ticket -> ticket.id).toList(),
@@ -353,6 +360,14 @@ record CoordinatorApi(
         Optional<Run> run = majority.read(view -> outcomeOfCancel(reply, key, view));
         run.ifPresent(leader.publisher()::requireRecordOf);
         run.ifPresent(leader.views()::requireCommitRecorded);
+        if (!spared.isEmpty() && run.filter(found -> found.state().isCommitted()).isEmpty()) {
+            // Nobody can tell a client that has given up from one that will ask again.
+            majority.secure();
+            caller.require(
+                    TokenRole.OPERATOR,
+                    "Nothing of this token's is open under key '%s' any more, but a submission of '%s' can still start it. To cancel that too"
+                            .formatted(key, String.join("', '", spared)));
+        }
         return run.map(leader.views()::status)
                 .or(() -> waiting.stream()
                         .filter(ticket -> majority.read(view -> view.isCancelled(ticket.id)))
@@ -364,22 +379,11 @@ record CoordinatorApi(
                         .map(RunViews::cancelled));
     }
 
-    /**
-     * Whether a cancellation of the key would be about the work of another submitter. An announcement outlives a client
-     * that has given up, so it does not stand in the way of what this one has open, or has submitted after it.
-     */
-    static boolean isAnothers(String key, String submitter, LedgerView view) {
-        Optional<Run> run = view.run(key);
-        Optional<Run> own = run.filter(found -> submitter.equals(found.terms().submitter()));
-        if (run.filter(found -> found.state().isUndecided()).isPresent()) {
-            return own.isEmpty();
-        }
-        List<Announcement> announced = view.announced(key);
-        long ownMillis = own.map(Run::admittedAtMillis).orElse(Long.MIN_VALUE);
-        return run.filter(found -> found.state().isCommitted()).isEmpty()
-                && announced.stream()
-                        .noneMatch(submission -> submission.submitter().equals(submitter))
-                && announced.stream().anyMatch(submission -> submission.submittedAtMillis() > ownMillis);
+    private static boolean hasAnothersRun(String key, String submitter, LedgerView view) {
+        return view.run(key)
+                .filter(run -> run.state().isUndecided()
+                        && !submitter.equals(run.terms().submitter()))
+                .isPresent();
     }
 
     /** A refusal does not carry its run. One that was admitted since is not ended, and so is no answer. */

@@ -15,6 +15,7 @@ import reckon.commit.Recovery;
 import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.member.Majority;
 import reckon.coordinator.member.Peers;
+import reckon.coordinator.member.RecordedAnswers;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
@@ -66,7 +67,7 @@ record RepairApi(Majority majority, Peers peers, Supplier<Leadership> leadership
                 Route.post(
                         "/v1/coordinators/catch-up",
                         request -> Optional.of(catchUp(request.bodyAs(Wish.class), request.caller()))),
-                Route.post("/v1/runs/*/void", request -> makeVoid(leadership.get(), request.argument()))
+                new RecordedAnswers(majority).once(Route.post("/v1/runs/*/void", request -> makeVoid(leadership.get(), request.argument())))
                         .inProjects(Route.Reach.OWN_NAMES));
     }
 

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.function.IOConsumer;
+import reckon.input.Lasting;
 import reckon.input.Parallel;
 import reckon.peers.Pem;
 import reckon.peers.Role;
@@ -99,6 +100,7 @@ public final class Certificates {
             certifyBoth(folder, hostsOf(folder.resolve(SHARED_CERTIFICATE)));
             Files.deleteIfExists(folder.resolve(SHARED_CERTIFICATE));
             Files.delete(folder.resolve(SHARED_KEY));
+            Lasting.sync(folder);
         });
     }
 
@@ -168,7 +170,7 @@ public final class Certificates {
                 Files.createDirectories(folder.toAbsolutePath().getParent()), ".credentials");
         try {
             change(draft, writing);
-            Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
+            Lasting.putInPlace(draft, folder);
             return new Credentials(folder);
         } finally {
             FileUtils.deleteQuietly(draft.toFile());
@@ -185,7 +187,6 @@ public final class Certificates {
 
     static void write(Path file, String text) throws IOException {
         Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), ".", ".new");
-        Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        Lasting.putInPlace(Files.writeString(draft, text), file);
     }
 }

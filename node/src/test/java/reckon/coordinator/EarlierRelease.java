@@ -1,5 +1,6 @@
 package reckon.coordinator;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
@@ -9,6 +10,7 @@ import reckon.coordinator.records.AdmittedPlan;
 import reckon.ledger.Command;
 import reckon.ledger.Execution;
 import reckon.ledger.Witness;
+import reckon.net.Release;
 import reckon.plan.StoredFormat;
 import reckon.raft.LedgerListener;
 import reckon.raft.Outcome;
@@ -25,10 +27,7 @@ public final class EarlierRelease implements LedgerListener {
     public static void plan(CoordinatorConfig config, String key) {
         EarlierRelease listener = new EarlierRelease();
         try (ReplicatedLedger ledger = ReplicatedLedger.start(config.ledger(), WitnessStore.NONE, listener)) {
-            Keeper.await(
-                    () -> ledger.submit(new Command.NoOp(), Majority.TIMEOUT).join() instanceof Outcome.Applied
-                            && listener.term > 0);
-            Majority majority = new Majority(config.id(), ledger, true, new Changes());
+            Majority majority = listener.leading(config, ledger);
             String id = majority.read(view -> view.run(key)).orElseThrow().id();
             Execution last = majority.read(view -> view.execution(id)).orElseThrow();
             byte[] plan = new StoredFormat(2)
@@ -38,6 +37,24 @@ public final class EarlierRelease implements LedgerListener {
             assertThat(majority.read(view -> view.execution(id)).orElseThrow().plan())
                     .isEqualTo(plan);
         }
+    }
+
+    /** Adds an open run with the plan that this one has, in the same format, but made by another release. */
+    public static void queueLike(CoordinatorConfig config, String key, String newKey) {
+        EarlierRelease listener = new EarlierRelease();
+        try (ReplicatedLedger ledger = ReplicatedLedger.start(config.ledger(), WitnessStore.NONE, listener)) {
+            Majority majority = listener.leading(config, ledger);
+            String id = majority.read(view -> view.run(key)).orElseThrow().id();
+            byte[] own = majority.read(view -> view.execution(id)).orElseThrow().plan();
+            byte[] plan = new String(own, ISO_8859_1).replace(Release.VERSION, "0.1.0").getBytes(ISO_8859_1);
+            majority.require(new Command.Admit(newKey, newKey, false, System.currentTimeMillis(), 0, plan));
+        }
+    }
+
+    private Majority leading(CoordinatorConfig config, ReplicatedLedger ledger) {
+        Keeper.await(() -> ledger.submit(new Command.NoOp(), Majority.TIMEOUT).join() instanceof Outcome.Applied
+                && term > 0);
+        return new Majority(config.id(), ledger, true, new Changes());
     }
 
     @Override

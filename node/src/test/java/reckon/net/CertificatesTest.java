@@ -14,9 +14,14 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.Date;
 import java.util.List;
 import javax.security.auth.x500.X500Principal;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
+import org.apache.commons.io.function.IORunnable;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
@@ -42,6 +47,32 @@ class CertificatesTest {
     @BeforeAll
     static void create() throws IOException {
         cluster = Certificates.create(folder.resolve("cluster"), List.of("alpha"));
+    }
+
+    @Test
+    void eachStepEndsWithItsNamesOnTheDisk() throws IOException {
+        Path own = folder.toRealPath().resolve("new/secrets");
+        assertThat(syncedBy(() -> Certificates.create(own, List.of())))
+                .containsSubsequence(own.toString(), own.getParent().toString(), folder.toRealPath().toString());
+        assertThat(syncedBy(() -> Certificates.rotate(new Credentials(own))))
+                .containsSubsequence(own + "/ca.key", own.toString());
+        assertThat(syncedBy(() -> Certificates.dropOldAuthorities(new Credentials(own))))
+                .containsSubsequence(own + "/ca.pem", own.toString());
+    }
+
+    private static List<String> syncedBy(IORunnable step) throws IOException {
+        Path events = folder.resolve("events.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            step.run();
+            recording.dump(events);
+        }
+        return RecordingFile.readAllEvents(events).stream()
+                .filter(event -> event.getEventType().getName().equals("jdk.FileForce"))
+                .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+                .map(event -> event.getString("path"))
+                .toList();
     }
 
     @Test

@@ -353,7 +353,7 @@ final class S3Warehouse implements Warehouse {
                         Manifest here = new Manifest(manifest.receipt(), layout.here(manifest.files()));
                         // Direct readers of a warehouse that was copied would follow it to the original.
                         if (!here.equals(manifest) && isWhole(here)) {
-                            rewrite(here);
+                            repoint(here);
                         }
                         tidy(receipt.runId(), here.files());
                     });
@@ -362,6 +362,17 @@ final class S3Warehouse implements Warehouse {
                 throw e;
             }
             LOG.warn("Run {} is left as it is: {}", receipt.key(), e.getMessage());
+        }
+    }
+
+    /** Only If-Match keeps this write off the marker of a later retirement. */
+    private void repoint(Manifest here) {
+        if (honoursIfMatch()) {
+            rewrite(here);
+        } else {
+            LOG.warn(
+                    "The manifest of {} still names the warehouse's former place, since this store ignores If-Match",
+                    here.receipt().key());
         }
     }
 

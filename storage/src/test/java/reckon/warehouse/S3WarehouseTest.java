@@ -325,17 +325,7 @@ class S3WarehouseTest extends WarehouseContract {
     void copyAtAnotherAddressIsReadFromThereAndItsManifestsSaySo() throws IOException {
         warehouse().publish(stageRun("run-1", "night"));
         Publication committed = stageRun("run-2", "next");
-        S3Address original = layout.warehouse();
-        layout = new S3Layout(server.newBucket().resolve("restored/bills"));
-        for (S3Store.Listed object : store.list(original.bucket(), "")) {
-            String key = object.address()
-                    .key()
-                    .replaceFirst(original.key(), layout.warehouse().key());
-            store.put(
-                    new S3Address(layout.warehouse().bucket(), key),
-                    read(object.address().toString()).getBytes(UTF_8));
-            store.delete(object.address());
-        }
+        S3Address original = moveWarehouse();
         assertThat(visible()).isEqualTo(WHOLE);
         assertThat(warehouse().missing("run-2", committed.files())).isEmpty();
 
@@ -347,6 +337,34 @@ class S3WarehouseTest extends WarehouseContract {
                     .doesNotContain(original.toString());
         }
         assertThat(staged()).hasSize(6);
+    }
+
+    @Test
+    void noManifestOfACopyIsRewrittenWhereALateWriteCouldReplaceItsMarker() throws IOException {
+        warehouse().publish(stageRun("run-1", "night"));
+        var _ = moveWarehouse();
+        String before = read(layout.manifest("night").toString());
+        try (FaultyProxy proxy = new FaultyProxy("127.0.0.1", server.endpoint(), (_, _) -> Fault.DROP_IF_MATCH)) {
+            withoutKeysThrough(proxy).collect(_ -> RunFate.PUBLISHED);
+        }
+        assertThat(read(layout.manifest("night").toString())).isEqualTo(before);
+        assertThat(visible()).isEqualTo(WHOLE);
+    }
+
+    /** Returns where it was. */
+    private S3Address moveWarehouse() throws IOException {
+        S3Address original = layout.warehouse();
+        layout = new S3Layout(server.newBucket().resolve("restored/bills"));
+        for (S3Store.Listed object : store.list(original.bucket(), "")) {
+            String key = object.address()
+                    .key()
+                    .replaceFirst(original.key(), layout.warehouse().key());
+            store.put(
+                    new S3Address(layout.warehouse().bucket(), key),
+                    read(object.address().toString()).getBytes(UTF_8));
+            store.delete(object.address());
+        }
+        return original;
     }
 
     @Test

@@ -100,20 +100,25 @@ class FullQueueTest {
                 "it has come",
                 () -> admission.isDone()
                         || second.get("/v1/runs/shared/admission").statusCode() == 200);
-        assertThat(ok(second.post(cancel, Map.of())).path("error").asString()).isEqualTo("Cancelled");
+        Runnable cancelBesideTheFirst = () -> {
+            HttpResponse<String> answer = second.post(cancel, Map.of());
+            assertThat(answer.statusCode()).isEqualTo(403);
+            assertThat(answer.body()).contains("a submission of 'first' can still start it");
+            assertThat(ok(second.get("/v1/runs/shared")).path("error").asString()).isEqualTo("Cancelled");
+        };
+        cancelBesideTheFirst.run();
         admission.join();
 
         assertThat(second.post("/v1/runs?ticket=a", waits).body()).contains("queue_full");
-        assertThat(ok(second.post(cancel, Map.of())).path("error").asString()).isEqualTo("Cancelled");
+        cancelBesideTheFirst.run();
         assertThat(second.post("/v1/runs?ticket=a", waits).body()).contains("Cancelled");
 
         var runs = Map.of("key", "shared", "sql", OTHER_ENDLESS, "input", input);
         String id = ok(second.post("/v1/runs?ticket=b", runs)).path("run_id").asString();
         assertThat(first.post(cancel, Map.of()).statusCode()).isEqualTo(403);
         for (int time = 0; time < 2; time++) {
-            JsonNode ended = ok(second.post(cancel, Map.of()));
-            assertThat(ended.path("run_id").asString()).isEqualTo(id);
-            assertThat(ended.path("error").asString()).isEqualTo("Cancelled");
+            cancelBesideTheFirst.run();
+            assertThat(ok(second.get("/v1/runs/shared")).path("run_id").asString()).isEqualTo(id);
         }
 
         assertThat(first.post("/v1/runs?ticket=a", waits).body()).contains("queue_full");
@@ -121,6 +126,8 @@ class FullQueueTest {
         assertThat(second.post(cancel, Map.of()).statusCode()).isEqualTo(403);
         ok(operator.post(cancel, Map.of()));
         assertThat(first.post("/v1/runs?ticket=a", waits).body()).contains("Cancelled");
+        assertThat(second.post("/v1/runs?ticket=alone", waits).body()).contains("queue_full");
+        assertThat(ok(second.post(cancel, Map.of())).path("error").asString()).isEqualTo("Cancelled");
     }
 
     private static Http submitter(RunningCluster cluster, String name) {

@@ -11,6 +11,7 @@ import reckon.api.RunStandsException;
 import reckon.commit.RecoveryNeeded;
 import reckon.coordinator.checks.RunChecks;
 import reckon.coordinator.commit.Publisher;
+import reckon.coordinator.member.AgreedTime;
 import reckon.coordinator.member.Majority;
 import reckon.coordinator.running.SchedulerHost;
 import reckon.ledger.Command;
@@ -28,6 +29,7 @@ public final class Admission {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
 
     private final Majority majority;
+    private final AgreedTime time;
     private final Intake intake;
     private final NewRun newRun;
     private final RepeatedRun repeatedRun;
@@ -42,6 +44,7 @@ public final class Admission {
             RunChecks checks,
             Holds holds) {
         this.majority = majority;
+        time = new AgreedTime(majority);
         intake = new Intake(majority, publisher);
         Preflight preflight = new Preflight(majority, publisher);
         SameRequest same = new SameRequest(majority, warehouse.records());
@@ -65,7 +68,7 @@ public final class Admission {
         if (known.isPresent()) {
             return Intake.admitted(known.get()).run();
         }
-        Instant now = Instant.now();
+        Instant now = time.now();
         try {
             return admit(new Ticket(ticket, Submission.of(key, request, now), submitter, comparedWith));
         } catch (ReckonException e) {

@@ -1,5 +1,8 @@
 package reckon.coordinator.records;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -8,6 +11,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.api.PipelineRequest;
 import reckon.input.pin.Pins;
+import reckon.net.Release;
 import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
 import reckon.plan.StagePlan;
@@ -34,8 +38,11 @@ public record AdmittedPlan(
         SortedMap<String, SortedMap<String, String>> formulas,
         Revisable revisable,
         @Nullable Inquest inquest) {
-    /** Raised whenever a plan's records or their meaning change, since only its own build can finish a run. */
-    private static final StoredFormat FORMAT = new StoredFormat(9);
+    /** Raised whenever a plan's records change. */
+    private static final StoredFormat FORMAT = new StoredFormat(10);
+
+    /** Follows the packed record. Each release mends and refuses other things, so none may go on with another's plan. */
+    private static final byte[] RELEASE = ("\nReckon " + Release.VERSION).getBytes(StandardCharsets.US_ASCII);
 
     private static final int FIRST_WITH_REQUEST = 2;
 
@@ -78,14 +85,25 @@ public record AdmittedPlan(
     }
 
     public byte[] encode() {
-        return FORMAT.pack(this);
+        byte[] packed = FORMAT.pack(this);
+        return ByteBuffer.allocate(packed.length + RELEASE.length)
+                .put(packed)
+                .put(RELEASE)
+                .array();
     }
 
     public static boolean isOfThisRelease(byte[] bytes) {
-        return bytes.length > 0 && bytes[0] == FORMAT.version();
+        return bytes.length > RELEASE.length
+                && bytes[0] == FORMAT.version()
+                && Arrays.equals(bytes, bytes.length - RELEASE.length, bytes.length, RELEASE, 0, RELEASE.length);
     }
 
     public static AdmittedPlan decode(byte[] bytes) {
+        if (!isOfThisRelease(bytes)) {
+            throw new ReckonException(
+                    ReckonException.Kind.DATA,
+                    "the run's plan cannot be read by this release of Reckon; submit it again. Another release has made it");
+        }
         return unpack(FORMAT, bytes, AdmittedPlan.class);
     }
 

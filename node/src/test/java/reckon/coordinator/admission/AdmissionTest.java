@@ -338,6 +338,29 @@ class AdmissionTest {
     }
 
     @Test
+    void anOpenRunDoesNotGoOnWithThePlanOfAnotherRelease() throws Exception {
+        CoordinatorConfig config = initialized();
+        String warehouse = folder.resolve("warehouse").toString();
+        try (var _ = worker(config, "worker", new SiteService(InputRoots.anywhere())::handle);
+                HttpClient http = HttpClient.newHttpClient()) {
+            Api api = new Api(http, config);
+            try (var _ = new CoordinatorNode(config, warehouse)) {
+                api.answer("runs", run("endless", ENDLESS, null));
+            }
+            EarlierRelease.queueLike(config, "endless", "monday");
+            try (var _ = new CoordinatorNode(config, warehouse)) {
+                assertThat(api.answer("runs/endless", null).path("state").asString(""))
+                        .isEqualTo("running");
+                api.answer("runs/endless/cancel", Map.of());
+                assertThat(api.answer("runs/monday?wait=25", null).path("error").asString(""))
+                        .contains("submit it again");
+                api.answer("runs", run("monday", UNBILLED, null));
+                api.awaitStatus("\"published\"");
+            }
+        }
+    }
+
+    @Test
     void committedRunThatLostItsFilesIsMadeAgainThoughAnEarlierReleasePlannedIt() throws Exception {
         CoordinatorConfig config = initialized();
         Path warehouse = folder.resolve("warehouse");
