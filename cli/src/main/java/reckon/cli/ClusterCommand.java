@@ -8,8 +8,10 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import reckon.coordinator.project.GuestRoots;
 import reckon.local.Layout;
 import reckon.local.LocalCluster;
+import reckon.plan.Lists;
 import reckon.plan.Plural;
 import reckon.plan.ReckonException;
 
@@ -34,17 +36,30 @@ final class ClusterCommand {
             @Option(names = "--zones", paramLabel = "N", description = "Deals the workers into so many zones in turn.")
                     @Nullable
                     Integer zones,
+            @Option(
+                            names = "--input-root",
+                            paramLabel = "PATH",
+                            description =
+                                    "A folder or s3:// prefix that the tokens of analysts and submitters may read. Repeatable, and kept until it is given again.")
+                    @Nullable
+                    List<String> roots,
             @Mixin SizeOptions options,
             @Mixin Printer printer)
             throws IOException {
         if (zones != null && zones < 1) {
             throw new ReckonException(ReckonException.Kind.USAGE, "--zones must be at least 1");
         }
+        if (roots != null && roots.contains("")) {
+            throw new ReckonException(ReckonException.Kind.USAGE, "an --input-root is empty");
+        }
         Layout.Size asked = options.of(new LocalCluster(folder), zones != null);
         Layout.Size size =
                 zones == null ? asked : new Layout.Size(asked.workers(), asked.slots(), asked.workerMemory(), zones);
         LocalCluster cluster = LocalCluster.start(
                 folder, size, warehouse == null ? null : PipelineFile.absolute(warehouse), List.of());
+        if (roots != null) {
+            new GuestRoots(cluster.credentials()).share(Lists.map(roots, PipelineFile::absolute));
+        }
         Started started = new Started(
                 cluster.folder().toString(),
                 cluster.layout().coordinators(),

@@ -23,6 +23,7 @@ import reckon.client.Client;
 import reckon.client.ClusterView;
 import reckon.client.Endpoint;
 import reckon.coordinator.custody.Founding;
+import reckon.coordinator.project.GuestRoots;
 import reckon.input.Lasting;
 import reckon.input.site.InputRoots;
 import reckon.local.Readiness.Need;
@@ -203,6 +204,7 @@ public final class LocalCluster {
         if (!Files.exists(credentials().folder())) {
             Certificates.create(credentials().folder(), List.of());
         }
+        new GuestRoots(credentials()).closeUnlessShared();
         Optional<Layout> stored = storedLayout();
         // Fails if a copy of this folder answers, whose cluster the nodes would join.
         List<String> releases = stored.isPresent() ? runningReleases() : List.of();

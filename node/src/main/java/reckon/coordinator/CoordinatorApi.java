@@ -28,6 +28,8 @@ import reckon.coordinator.checks.RunChecks;
 import reckon.coordinator.member.Majority;
 import reckon.coordinator.member.RecordedAnswers;
 import reckon.coordinator.project.Border;
+import reckon.coordinator.project.GuestRoots;
+import reckon.coordinator.query.Audience;
 import reckon.ledger.Announcement;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerState;
@@ -54,7 +56,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param leadership throws unless this coordinator leads
  */
 record CoordinatorApi(
-        Majority majority, Warehouse warehouse, String warehouseAddress, Supplier<Leadership> leadership) {
+        Majority majority, Warehouse warehouse, String warehouseAddress, GuestRoots guests, Supplier<Leadership> leadership) {
 
     /** A client then asks again. */
     private static final Duration LONGEST_RETIREMENT = Duration.ofMinutes(30);
@@ -131,7 +133,7 @@ record CoordinatorApi(
                         request -> majority.read(runIn(request))
                                 .flatMap(leadership.get().views()::analysis)),
                 Route.get("/v1/runs/*/admission", request -> admission(leadership.get(), request.argument())),
-                Route.slowGet("/v1/runs/*/output", request -> output(request.argument())),
+                Route.slowGet("/v1/runs/*/output", request -> output(request.argument(), request.caller())),
                 Route.postAnew("/v1/runs/*/cancel", request -> cancel(leadership.get(), request))
                         .openTo(TokenRole.ANALYST),
                 Route.slowGet("/v1/runs/*/record", request -> record(leadership.get(), request.argument())),
@@ -150,7 +152,7 @@ record CoordinatorApi(
     }
 
     private PipelineRequest pipelineOf(Request request) {
-        return new Border(majority).pass(request.bodyAs(PipelineRequest.class), request.caller());
+        return guests.pass(new Border(majority).pass(request.bodyAs(PipelineRequest.class), request.caller()), request.caller());
     }
 
     private Optional<ObjectNode> record(Leadership leader, String key) {
@@ -294,17 +296,18 @@ record CoordinatorApi(
                 leader, view -> view.run(key).filter(run -> run.state() == Run.State.COMMITTED), LONGEST_PUBLICATION);
     }
 
-    private Optional<Output> output(String key) {
+    private Optional<Output> output(String key, Caller caller) {
         // A ledger that is behind its warehouse would deny runs that are published.
         Leadership leader = leadership.get();
         leader.publisher().requireInStep();
         awaitPublication(leader, key);
         RunChecks checks = leader.checks();
-        return leader.publisher().reading(() -> checkedOutput(key, checks));
+        return leader.publisher().reading(() -> checkedOutput(key, caller, checks));
     }
 
-    private Optional<Output> checkedOutput(String key, RunChecks checks) {
+    private Optional<Output> checkedOutput(String key, Caller caller, RunChecks checks) {
         Optional<Run> latest = majority.readFresh(view -> view.run(key));
+        latest.ifPresent(run -> Audience.requireCaller(run, caller));
         if (latest.isPresent() && latest.get().state() == Run.State.TRIED) {
             return TrialOutput.of(warehouseAddress, latest.get().id()).find().map(found -> {
                 checks.requireUnchanged(latest.get(), found);

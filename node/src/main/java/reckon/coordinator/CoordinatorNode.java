@@ -32,6 +32,7 @@ import reckon.coordinator.member.Peers;
 import reckon.coordinator.member.Ports;
 import reckon.coordinator.member.RecordedAnswers;
 import reckon.coordinator.planning.ClusterPlanning;
+import reckon.coordinator.project.GuestRoots;
 import reckon.coordinator.project.ProjectApi;
 import reckon.coordinator.query.QueryApi;
 import reckon.coordinator.rehearsal.Rehearsal;
@@ -127,7 +128,8 @@ public final class CoordinatorNode implements AutoCloseable {
         Supplier<Leadership> leader = () -> leadership.orElseThrow(majority::notLeader);
         Supplier<Publisher> publisher = () -> leader.get().publisher();
         routes.addAll(new StatusApi(config, majority, warehouse, leader, warmingUp).routes());
-        routes.addAll(new CoordinatorApi(majority, opened, warehouse, leader).routes());
+        GuestRoots guests = new GuestRoots(config.credentials());
+        routes.addAll(new CoordinatorApi(majority, opened, warehouse, guests, leader).routes());
         RecordedAnswers answers = new RecordedAnswers(majority);
         new IndexApi(majority, opened, () -> leader.get().claims())
                 .routes()
@@ -143,6 +145,7 @@ public final class CoordinatorNode implements AutoCloseable {
                         majority,
                         opened,
                         warehouse,
+                        guests,
                         () -> leader.get().admission(),
                         run -> leader.get().views().status(run))
                 .routes());

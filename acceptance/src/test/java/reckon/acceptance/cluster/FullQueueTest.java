@@ -38,7 +38,7 @@ class FullQueueTest {
     @Test
     void itAsksForPatienceAndLetsAHigherRunIn() throws Exception {
         try (var cluster =
-                RunningCluster.withSteadyLeader(folder, "--workers", 1, "--slots", 2, "--worker-memory", "800m")) {
+                RunningCluster.withSteadyLeader(folder, "--workers", 1, "--slots", 2, "--worker-memory", "800m", "--input-root", folder)) {
             String input = Files.createDirectories(cluster.input()).toString();
             Http client = new Http(
                     cluster.coordinator(false),

@@ -107,7 +107,7 @@ class RolesTest {
 
     @BeforeAll
     static void start() throws IOException {
-        cluster = RunningCluster.withSteadyLeader(folder, "--workers", 1, "--slots", 2, "--worker-memory", "800m");
+        cluster = RunningCluster.withSteadyLeader(folder, "--workers", 1, "--slots", 2, "--worker-memory", "800m", "--input-root", folder);
         Files.createDirectories(cluster.input());
         clusterToken = new LocalCluster(cluster.dir()).credentials().token();
         for (TokenRole role : TokenRole.values()) {
@@ -305,6 +305,55 @@ class RolesTest {
                 .isEqualTo(403);
         assertThat(ok(analyst.post(endless + "/cancel", Map.of())).path("state").asString())
                 .isEqualTo("failed");
+    }
+
+    @Test
+    void aQuerysRowsAreForItsAskerByEveryRoute() {
+        Http operator = new Http(leader(), clusterToken);
+        Http analyst = new Http(leader(), tokens.get(TokenRole.ANALYST));
+        publish(operator, "public", Map.of());
+        String key = ok(operator.post("/v1/queries", Map.of("sql", "SELECT 'a secret' AS i")))
+                .path("key")
+                .asString();
+        String query = "/v1/runs/" + key;
+        assertThat(ok(operator.get(query + "?wait=600")).path("state").asString())
+                .isEqualTo("tried");
+        ok(operator.get(query + "/output"));
+
+        assertThat(analyst.get("/v1/queries/" + key + "/files").statusCode()).isEqualTo(403);
+        assertThat(analyst.get(query + "/output").statusCode()).isEqualTo(403);
+        // Every reader would see the comparison, whoever has made it.
+        for (Http client : List.of(analyst, operator)) {
+            assertThat(client.post(query + "/differences", Map.of("before", "public"))
+                            .body())
+                    .contains("is a query");
+            assertThat(client.post("/v1/runs/public/differences", Map.of("before", key))
+                            .body())
+                    .contains("is a query");
+        }
+    }
+
+    @Test
+    void onALocalClusterAGuestReadsOnlyThePlacesThatWereShared(@TempDir Path home) throws IOException {
+        Files.writeString(home.resolve("private.csv"), "pin\n4711\n");
+        Path link = Files.createSymbolicLink(folder.resolve("link"), home);
+        Http submitter = new Http(follower(), tokens.get(TokenRole.SUBMITTER));
+        Map<String, Object> byInput = Map.of("input", home.toString(), "sql", "CREATE TABLE t AS FROM 'private.csv'");
+        Map<String, Object> byMount =
+                Map.of("mounts", Map.of("m", link.toString()), "sql", "CREATE TABLE t AS FROM 'm/private.csv'");
+        for (HttpResponse<String> refusal : List.of(
+                submitter.post("/v1/runs", run("guest", byInput)),
+                submitter.post("/v1/runs", run("guest", byMount)),
+                submitter.post("/v1/explain", run("guest", byInput)),
+                submitter.post("/v1/prepare", run("guest", byInput)),
+                submitter.post("/v1/queries", Map.of("input", home.toString(), "sql", "FROM 'private.csv'")))) {
+            assertThat(refusal.statusCode()).isEqualTo(403);
+            assertThat(refusal.body()).contains("--input-root");
+        }
+        publish(new Http(follower(), clusterToken), "owner", byInput);
+
+        cluster.start("--input-root", folder, "--input-root", home);
+        publish(submitter, "guest", byMount);
     }
 
     @Test

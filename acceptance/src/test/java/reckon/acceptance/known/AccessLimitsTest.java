@@ -54,21 +54,6 @@ class AccessLimitsTest {
     }
 
     @Test
-    void aLocalClusterReadsOnlyThePlacesThatItWasGiven(@TempDir Path elsewhere) throws IOException {
-        Files.writeString(elsewhere.resolve("private.csv"), "pin\n4711\n");
-        try (RunningCluster cluster =
-                new RunningCluster(folder, "--workers", 1, "--slots", 1, "--worker-memory", "600m")) {
-            String state = cluster.run(
-                            "look", "CREATE TABLE t AS FROM 'home/private.csv'", "--mount", "home=" + elsewhere)
-                    .json()
-                    .path("state")
-                    .asString("");
-            ExpectedToFail.because(
-                    "its nodes have all roots", () -> assertThat(state).isNotEqualTo("published"));
-        }
-    }
-
-    @Test
     void aWorkerCannotSpeakAsAnother() throws Exception {
         Inbox heard = new Inbox();
         try (Transport leader = transport(Role.COORDINATOR, heard);

@@ -22,6 +22,7 @@ import reckon.coordinator.admission.Submission;
 import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.member.Majority;
 import reckon.coordinator.planning.ComparedRuns;
+import reckon.coordinator.query.Audience;
 import reckon.coordinator.records.RunRecords;
 import reckon.input.Database;
 import reckon.input.Scratch;
@@ -74,7 +75,9 @@ public record DifferencesApi(
 
     private Optional<Run> find(String key) {
         publisher.get().requireInStep();
-        return majority.readFresh(view -> view.run(key));
+        Optional<Run> run = majority.readFresh(view -> view.run(key));
+        run.ifPresent(Audience::requireEveryReader);
+        return run;
     }
 
     private Listing list(Run run) {

@@ -21,6 +21,7 @@ import reckon.coordinator.member.Majority;
 import reckon.coordinator.member.RecordedAnswers;
 import reckon.coordinator.planning.ComparedRuns;
 import reckon.coordinator.project.Border;
+import reckon.coordinator.project.GuestRoots;
 import reckon.input.pin.PublishedFile;
 import reckon.input.store.OpenFile;
 import reckon.input.store.Store;
@@ -50,6 +51,7 @@ public record QueryApi(
         Majority majority,
         Warehouse warehouse,
         String warehouseAddress,
+        GuestRoots guests,
         Supplier<Admission> admission,
         Function<Run, RunStatus> status) {
     private static final String FILE = "the query";
@@ -93,7 +95,7 @@ public record QueryApi(
                 .put("dry_run", true)
                 .put("allow_stale", true)
                 .put("read_replaced", true);
-        PipelineRequest pipeline = new Border(majority).pass(Request.convert(fields, PipelineRequest.class), caller);
+        PipelineRequest pipeline = guests.pass(new Border(majority).pass(Request.convert(fields, PipelineRequest.class), caller), caller);
         caller.requireRightTo(Priority.parse(pipeline.priority()));
         if (query.input() == null) {
             requireNoInput(pipeline);
@@ -122,17 +124,13 @@ public record QueryApi(
                 });
     }
 
-    /** Its rows may be of input that no reader sees, so they are for whoever asked. */
     private Optional<Run> find(Request request) {
         var _ = admission.get();
         String key = request.argument();
         Optional<Run> query = majority.read(view -> view.run(key))
                 .or(() -> majority.readFresh(view -> view.run(key)))
-                .filter(run -> run.isTrial() && run.shortKey().startsWith(Trials.QUERY_PREFIX));
-        if (query.isPresent()
-                && !request.caller().name().equals(query.get().terms().submitter())) {
-            request.caller().require(TokenRole.OPERATOR, "Another's query");
-        }
+                .filter(Audience::isQuery);
+        query.ifPresent(run -> Audience.requireCaller(run, request.caller()));
         return query;
     }
 
