@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,30 @@ class RepeatedRequestsTest {
     }
 
     @Test
+    void aRepeatOfARefusalLeavesALaterRunAlone() throws IOException {
+        try (Outpost cluster = Outpost.on(folder, folder.resolve("warehouse"))) {
+            cluster.bill("monday", "INV");
+            Supplier<List<JsonNode>> ask = () -> List.of(
+                    cluster.tryOnce("/v1/runs/tuesday/retire?ticket=one", Map.of("forget", true)),
+                    cluster.tryOnce(FORGET + "?ticket=two", Map.of("runs", List.of("tuesday"))),
+                    cluster.tryOnce("/v1/runs/tuesday/void?ticket=three", Map.of()),
+                    cluster.tryOnce("/v1/tokens/later/revoke?ticket=four", Map.of()));
+            List<JsonNode> refusals = ask.get();
+            assertThat(refusals).allMatch(answer -> answer.has("error"));
+            cluster.coordinator.kill();
+            cluster.coordinator.start();
+            cluster.bill("tuesday", "INV");
+            String token = createToken(cluster, "later");
+
+            assertThat(ask.get()).isEqualTo(refusals);
+            assertThat(cluster.client().get("/v1/runs/tuesday/output")).isPresent();
+            assertThat(cluster.client().get("/v1/indexes").orElseThrow().toString())
+                    .doesNotContain("forgotten");
+            assertThat(cluster.answerTo(token)).isEqualTo(200);
+        }
+    }
+
+    @Test
     void aCancellationIsConfirmedOnlyOnceTheWarehouseHasIt() throws IOException {
         try (Outpost cluster = Outpost.on(folder, folder.resolve("warehouse"))) {
             String id =
@@ -89,14 +114,17 @@ class RepeatedRequestsTest {
     void aChangeThatHasActedOrStillMayIsNeverToldAsFailed() throws IOException {
         try (Outpost cluster = Outpost.on(folder, folder.resolve("warehouse"))) {
             cluster.bill("monday", "INV");
-            cluster.submit("tuesday", ENDLESS_BILLS, Map.of());
             Map<String, Boolean> all = Map.of("all", true);
-            assertThat(cluster.tryOnce(FORGET + "?ticket=one", all).toString()).contains("is using");
+            Path staging = folder.resolve("warehouse.staging");
+            cluster.refuseWrites(staging);
+            assertThat(cluster.tryOnce(FORGET + "?ticket=one", all).toString()).contains("may take effect");
             cluster.coordinator.kill();
+            Files.delete(staging);
             cluster.coordinator.start();
+            cluster.submit("tuesday", ENDLESS_BILLS, Map.of());
+            assertThat(cluster.tryOnce(FORGET + "?ticket=two", all).toString()).contains("is using");
             List<String> others = List.of("one", "two", "three");
             others.forEach(key -> cluster.submit(key, ENDLESS, Map.of()));
-            Path staging = folder.resolve("warehouse.staging");
             cluster.refuseWrites(staging);
 
             // For all that a leader knows, the first try's entry is under way.
