@@ -207,8 +207,12 @@ final class DamagedLog {
         } catch (RuntimeException e) {
             isWhole = false;
         }
-        SegmentTail tail =
-                open ? SegmentTail.of(Files.readAllBytes(path.getPath()), bytesRead.get(), entries.getLast().getIndex() < syncedIndex) : SegmentTail.EMPTY;
+        SegmentTail tail = open
+                ? SegmentTail.of(
+                        Files.readAllBytes(path.getPath()),
+                        bytesRead.get(),
+                        entries.getLast().getIndex() < syncedIndex)
+                : SegmentTail.EMPTY;
         return new Segment(path.getPath(), first, entries.getLast(), isWhole, tail, memberships);
     }
 

@@ -65,7 +65,11 @@ final class PeerLinks implements AutoCloseable {
     }
 
     /** @param clockMillis the sender's time; null from a release before 0.19.0 */
-    record Answer(Report report, Leave leave, @Nullable Integer format, @Nullable Long clockMillis) {
+    record Answer(
+            Report report,
+            Leave leave,
+            @Nullable Integer format,
+            @Nullable Long clockMillis) {
         Answer(Report report, Leave leave) {
             this(report, leave, RELEASE, System.currentTimeMillis());
         }

@@ -56,7 +56,11 @@ import tools.jackson.databind.node.ObjectNode;
  * @param leadership throws unless this coordinator leads
  */
 record CoordinatorApi(
-        Majority majority, Warehouse warehouse, String warehouseAddress, GuestRoots guests, Supplier<Leadership> leadership) {
+        Majority majority,
+        Warehouse warehouse,
+        String warehouseAddress,
+        GuestRoots guests,
+        Supplier<Leadership> leadership) {
 
     /** A client then asks again. */
     private static final Duration LONGEST_RETIREMENT = Duration.ofMinutes(30);
@@ -152,7 +156,8 @@ record CoordinatorApi(
     }
 
     private PipelineRequest pipelineOf(Request request) {
-        return guests.pass(new Border(majority).pass(request.bodyAs(PipelineRequest.class), request.caller()), request.caller());
+        return guests.pass(
+                new Border(majority).pass(request.bodyAs(PipelineRequest.class), request.caller()), request.caller());
     }
 
     private Optional<ObjectNode> record(Leadership leader, String key) {
@@ -349,11 +354,15 @@ record CoordinatorApi(
         }
         List<String> spared = caller.role().includes(TokenRole.OPERATOR)
                 ? List.of()
-                : new RecordedAnswers(majority).chosenOnce("spared", request, () -> announced.stream()
-                        .map(Announcement::submitter)
-                        .filter(name -> !name.equals(caller.name()))
-                        .distinct()
-                        .toList());
+                : new RecordedAnswers(majority)
+                        .chosenOnce(
+                                "spared",
+                                request,
+                                () -> announced.stream()
+                                        .map(Announcement::submitter)
+                                        .filter(name -> !name.equals(caller.name()))
+                                        .distinct()
+                                        .toList());
         Reply reply = majority.apply(new Command.Cancel(
                 key,
                 waiting.stream().map(ticket -> ticket.id).toList(),
@@ -363,7 +372,8 @@ record CoordinatorApi(
         Optional<Run> run = majority.read(view -> outcomeOfCancel(reply, key, view));
         run.ifPresent(leader.publisher()::requireRecordOf);
         run.ifPresent(leader.views()::requireCommitRecorded);
-        if (!spared.isEmpty() && run.filter(found -> found.state().isCommitted()).isEmpty()) {
+        if (!spared.isEmpty()
+                && run.filter(found -> found.state().isCommitted()).isEmpty()) {
             // Nobody can tell a client that has given up from one that will ask again.
             majority.secure();
             caller.require(

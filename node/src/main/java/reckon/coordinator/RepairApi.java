@@ -67,7 +67,8 @@ record RepairApi(Majority majority, Peers peers, Supplier<Leadership> leadership
                 Route.post(
                         "/v1/coordinators/catch-up",
                         request -> Optional.of(catchUp(request.bodyAs(Wish.class), request.caller()))),
-                new RecordedAnswers(majority).once(Route.post("/v1/runs/*/void", request -> makeVoid(leadership.get(), request.argument())))
+                new RecordedAnswers(majority)
+                        .once(Route.post("/v1/runs/*/void", request -> makeVoid(leadership.get(), request.argument())))
                         .inProjects(Route.Reach.OWN_NAMES));
     }
 

@@ -57,7 +57,8 @@ record TokenApi(Majority majority, String clusterToken, Supplier<Leadership> lea
         return List.of(
                 Route.get("/v1/tokens", _ -> Optional.of(list())).openTo(TokenRole.OPERATOR),
                 Route.post("/v1/tokens/*", this::create),
-                new RecordedAnswers(majority).once(Route.postAnew("/v1/tokens/*/revoke", request -> revoke(request.argument()))));
+                new RecordedAnswers(majority)
+                        .once(Route.postAnew("/v1/tokens/*/revoke", request -> revoke(request.argument()))));
     }
 
     /** A deposed leader may lack a token as well as its revocation. Strangers share their entries, or could fill the log. */

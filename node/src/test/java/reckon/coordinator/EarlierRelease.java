@@ -46,14 +46,16 @@ public final class EarlierRelease implements LedgerListener {
             Majority majority = listener.leading(config, ledger);
             String id = majority.read(view -> view.run(key)).orElseThrow().id();
             byte[] own = majority.read(view -> view.execution(id)).orElseThrow().plan();
-            byte[] plan = new String(own, ISO_8859_1).replace(Release.VERSION, "0.1.0").getBytes(ISO_8859_1);
+            byte[] plan = new String(own, ISO_8859_1)
+                    .replace(Release.VERSION, "0.1.0")
+                    .getBytes(ISO_8859_1);
             majority.require(new Command.Admit(newKey, newKey, false, System.currentTimeMillis(), 0, plan));
         }
     }
 
     private Majority leading(CoordinatorConfig config, ReplicatedLedger ledger) {
-        Keeper.await(() -> ledger.submit(new Command.NoOp(), Majority.TIMEOUT).join() instanceof Outcome.Applied
-                && term > 0);
+        Keeper.await(() ->
+                ledger.submit(new Command.NoOp(), Majority.TIMEOUT).join() instanceof Outcome.Applied && term > 0);
         return new Majority(config.id(), ledger, true, new Changes());
     }
 

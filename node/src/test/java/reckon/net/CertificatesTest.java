@@ -53,7 +53,10 @@ class CertificatesTest {
     void eachStepEndsWithItsNamesOnTheDisk() throws IOException {
         Path own = folder.toRealPath().resolve("new/secrets");
         assertThat(syncedBy(() -> Certificates.create(own, List.of())))
-                .containsSubsequence(own.toString(), own.getParent().toString(), folder.toRealPath().toString());
+                .containsSubsequence(
+                        own.toString(),
+                        own.getParent().toString(),
+                        folder.toRealPath().toString());
         assertThat(syncedBy(() -> Certificates.rotate(new Credentials(own))))
                 .containsSubsequence(own + "/ca.key", own.toString());
         assertThat(syncedBy(() -> Certificates.dropOldAuthorities(new Credentials(own))))

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.acceptance.faults.Wait;
 import reckon.local.LocalCluster;
-import tools.jackson.databind.JsonNode;
 
 /** A full queue is no fault of the pipeline that meets it. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -37,8 +36,8 @@ class FullQueueTest {
 
     @Test
     void itAsksForPatienceAndLetsAHigherRunIn() throws Exception {
-        try (var cluster =
-                RunningCluster.withSteadyLeader(folder, "--workers", 1, "--slots", 2, "--worker-memory", "800m", "--input-root", folder)) {
+        try (var cluster = RunningCluster.withSteadyLeader(
+                folder, "--workers", 1, "--slots", 2, "--worker-memory", "800m", "--input-root", folder)) {
             String input = Files.createDirectories(cluster.input()).toString();
             Http client = new Http(
                     cluster.coordinator(false),
@@ -104,7 +103,8 @@ class FullQueueTest {
             HttpResponse<String> answer = second.post(cancel, Map.of());
             assertThat(answer.statusCode()).isEqualTo(403);
             assertThat(answer.body()).contains("a submission of 'first' can still start it");
-            assertThat(ok(second.get("/v1/runs/shared")).path("error").asString()).isEqualTo("Cancelled");
+            assertThat(ok(second.get("/v1/runs/shared")).path("error").asString())
+                    .isEqualTo("Cancelled");
         };
         cancelBesideTheFirst.run();
         admission.join();
@@ -118,7 +118,8 @@ class FullQueueTest {
         assertThat(first.post(cancel, Map.of()).statusCode()).isEqualTo(403);
         for (int time = 0; time < 2; time++) {
             cancelBesideTheFirst.run();
-            assertThat(ok(second.get("/v1/runs/shared")).path("run_id").asString()).isEqualTo(id);
+            assertThat(ok(second.get("/v1/runs/shared")).path("run_id").asString())
+                    .isEqualTo(id);
         }
 
         assertThat(first.post("/v1/runs?ticket=a", waits).body()).contains("queue_full");

@@ -107,7 +107,8 @@ class RolesTest {
 
     @BeforeAll
     static void start() throws IOException {
-        cluster = RunningCluster.withSteadyLeader(folder, "--workers", 1, "--slots", 2, "--worker-memory", "800m", "--input-root", folder);
+        cluster = RunningCluster.withSteadyLeader(
+                folder, "--workers", 1, "--slots", 2, "--worker-memory", "800m", "--input-root", folder);
         Files.createDirectories(cluster.input());
         clusterToken = new LocalCluster(cluster.dir()).credentials().token();
         for (TokenRole role : TokenRole.values()) {

@@ -32,7 +32,8 @@ class RunRecordTest {
 
     @Test
     void theRecordOutlivesARestartARetirementAndTheLedgerButANamedTokenDoesNot() throws IOException {
-        try (var cluster = new RunningCluster(folder, "--workers", 1, "--slots", 1, "--worker-memory", "800m", "--input-root", folder)) {
+        try (var cluster = new RunningCluster(
+                folder, "--workers", 1, "--slots", 1, "--worker-memory", "800m", "--input-root", folder)) {
             cluster.writeInput("events/a.parquet", "FROM range(3) t(id)");
             cluster.writeInput("events/b.parquet", "FROM range(3, 5) t(id)");
             String token = cluster.call("token", "create", "nightly", "--role", "submitter")

@@ -42,7 +42,8 @@ class TeamsWeekTest {
 
     @BeforeEach
     void start() throws IOException {
-        cluster = RunningCluster.withSteadyLeader(folder, "--workers", 2, "--slots", 1, "--worker-memory", "800m", "--input-root", folder);
+        cluster = RunningCluster.withSteadyLeader(
+                folder, "--workers", 2, "--slots", 1, "--worker-memory", "800m", "--input-root", folder);
         cluster.writeInput("monday/events/a.parquet", "SELECT range AS id, range AS kilos FROM range(1, 4)");
         cluster.writeInput("tuesday/events/a.parquet", "SELECT range AS id, range - 3 AS kilos FROM range(4, 8)");
         cluster.writeInput("finance/rates.parquet", "SELECT 10 AS rate");

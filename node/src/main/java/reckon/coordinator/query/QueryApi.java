@@ -95,7 +95,8 @@ public record QueryApi(
                 .put("dry_run", true)
                 .put("allow_stale", true)
                 .put("read_replaced", true);
-        PipelineRequest pipeline = guests.pass(new Border(majority).pass(Request.convert(fields, PipelineRequest.class), caller), caller);
+        PipelineRequest pipeline =
+                guests.pass(new Border(majority).pass(Request.convert(fields, PipelineRequest.class), caller), caller);
         caller.requireRightTo(Priority.parse(pipeline.priority()));
         if (query.input() == null) {
             requireNoInput(pipeline);
