@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reckon.api.NotLeaderException;
 
@@ -34,7 +35,9 @@ public final class AgreedTime {
     private volatile @Nullable Agreement last;
 
     public AgreedTime(Majority majority) {
-        this(InstantSource.system(), majority.ledger()::askTheTime, majority.ledger()::handOver);
+        this(InstantSource.system(), majority.ledger()::askTheTime, () -> {
+            var _ = majority.ledger().handOver();
+        });
     }
 
     AgreedTime(InstantSource clock, Supplier<List<CompletableFuture<Optional<Instant>>>> askOthers, Runnable handOver) {
@@ -59,14 +62,14 @@ public final class AgreedTime {
     }
 
     private void requireAgreement(Instant own) {
-        List<CompletableFuture<Optional<Instant>>> awaited = new ArrayList<>(askOthers.get());
+        List<CompletableFuture<Optional<Instant>>> awaited = askOthers.get();
         int most = (awaited.size() + 1) / 2 + 1;
         List<Instant> times = new ArrayList<>(List.of(own));
         while (countNear(own, times) < most && !awaited.isEmpty()) {
             CompletableFuture.anyOf(awaited.toArray(CompletableFuture[]::new)).join();
-            var answered = awaited.stream().filter(CompletableFuture::isDone).toList();
-            answered.forEach(answer -> answer.join().ifPresent(times::add));
-            awaited.removeAll(answered);
+            var byDone = awaited.stream().collect(Collectors.partitioningBy(CompletableFuture::isDone));
+            byDone.getOrDefault(true, List.of()).forEach(answer -> answer.join().ifPresent(times::add));
+            awaited = byDone.getOrDefault(false, List.of());
         }
         if (countNear(own, times) >= most) {
             return;
