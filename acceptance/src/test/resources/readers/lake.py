@@ -117,6 +117,11 @@ def scan(catalog: str, name: str, condition: str, tag: str) -> list[str]:
     return shown(rows.to_arrow().to_pylist())
 
 
+def selected(catalog: str, name: str, condition: str, column: str) -> list[str]:
+    rows = catalogs[catalog].load_table(name).scan(condition, selected_fields=(column,))
+    return shown(rows.to_arrow().to_pylist())
+
+
 def planned(catalog: str, name: str, condition: str) -> list[str]:
     """How many files pyiceberg would open, and how many Spark would."""
     ours = catalogs[catalog].load_table(name).scan(row_filter=condition).plan_files()

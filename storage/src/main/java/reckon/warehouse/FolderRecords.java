@@ -2,12 +2,15 @@ package reckon.warehouse;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
+import org.apache.commons.io.function.IOConsumer;
 import reckon.plan.ReckonException;
 import reckon.s3.S3Store;
 
@@ -31,6 +34,33 @@ record FolderRecords(FolderLayout layout, Path folder, Disk disk, Drafts drafts)
         } catch (IOException e) {
             throw ReckonException.of("write " + target, e);
         }
+    }
+
+    /** Not by way of staging, whose drafts are swept away sooner than a large one is written. */
+    @Override
+    public void store(String name, IOConsumer<OutputStream> writer) {
+        Path draft = folder.resolve(name + "." + UUID.randomUUID());
+        try {
+            disk.createFolders(folder);
+            try {
+                try (OutputStream out = Files.newOutputStream(draft)) {
+                    writer.accept(out);
+                }
+                disk.sync(draft);
+                var _ = link(folder.resolve(name), draft);
+            } finally {
+                disk.deleteTree(draft);
+            }
+        } catch (IOException e) {
+            if (!exists(name)) {
+                throw ReckonException.of("write " + locationOf(name), e);
+            }
+        }
+    }
+
+    @Override
+    public long freeBytes() {
+        return layout.warehouse().toFile().getUsableSpace();
     }
 
     private boolean link(Path target, Path draft) throws IOException {

@@ -1,7 +1,9 @@
 package reckon.warehouse;
 
+import java.io.OutputStream;
 import java.util.List;
 import java.util.Optional;
+import org.apache.commons.io.function.IOConsumer;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.s3.S3Store;
@@ -20,6 +22,14 @@ public interface Records {
             throw new ReckonException(ReckonException.Kind.TRANSIENT, "The warehouse is empty or not mounted");
         }
         var _ = create(name, bytes);
+    }
+
+    /** For a large file, whose bytes follow from its name. A writer that is killed may leave {@code NAME.SOMETHING}. */
+    void store(String name, IOConsumer<OutputStream> writer);
+
+    /** Of the warehouse. A store has no end. */
+    default long freeBytes() {
+        return Long.MAX_VALUE;
     }
 
     boolean exists(String name);

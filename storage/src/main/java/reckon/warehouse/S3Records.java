@@ -1,7 +1,14 @@
 package reckon.warehouse;
 
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.apache.commons.io.function.IOConsumer;
+import reckon.input.Scratch;
+import reckon.plan.ReckonException;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
 
@@ -10,6 +17,21 @@ record S3Records(S3Store store, LockedObjects objects, S3Address folder) impleme
     @Override
     public boolean create(String name, byte[] bytes) {
         return objects.create(folder.resolve(name), bytes);
+    }
+
+    @Override
+    public void store(String name, IOConsumer<OutputStream> writer) {
+        Path local = Scratch.newPath(".upload");
+        try {
+            try (OutputStream out = Files.newOutputStream(local)) {
+                writer.accept(out);
+            }
+            store.upload(local, folder.resolve(name));
+        } catch (IOException e) {
+            throw ReckonException.of("write " + locationOf(name), e);
+        } finally {
+            Scratch.delete(local);
+        }
     }
 
     @Override

@@ -25,26 +25,28 @@ import reckon.plan.TaskReport.OutputFile;
 
 /**
  * What a manifest says of the files of one run's table: their partitions, and the bounds of their columns. Both were noted
- * when the files were written, so none is opened.
+ * when the files were written.
  *
  * @param columns those that may have bounds
  */
-record DataEntries(String key, PartitionSpec spec, List<NestedField> columns) {
+record DataEntries(String runId, String key, PartitionSpec spec, List<NestedField> columns, KeyedCopies.Made copies) {
     DataFile of(OutputFile file) {
         PartitionData partition = new PartitionData(spec.partitionType());
         partition.set(0, key);
+        int position = 0;
         for (Partitioning.Value own : file.partition()) {
-            NestedField field = spec.partitionType().field(own.column());
-            if (own.value() != null && !History.fold(own.column()).equals(Fields.RUN_KEY.name())) {
-                partition.set(spec.partitionType().fields().indexOf(field), valueOf(own.value(), field.type()));
+            if (!History.fold(own.column()).equals(Fields.RUN_KEY.name())) {
+                Type type = spec.partitionType().fields().get(++position).type();
+                partition.set(position, own.value() == null ? null : valueOf(own.value(), type));
             }
         }
+        String uri = copies.uriOf(runId, Manifests.uriOf(file.location()));
         return DataFiles.builder(spec)
-                .withPath(Manifests.uriOf(file.location()))
+                .withPath(uri)
                 .withFormat(FileFormat.PARQUET)
                 .withPartition(partition)
                 .withMetrics(metricsOf(file))
-                .withFileSizeInBytes(file.bytes())
+                .withFileSizeInBytes(copies.bytesOf(uri, file.bytes()))
                 .build();
     }
 

@@ -85,7 +85,10 @@ final class Fields {
     }
 
     NameMapping mapping() {
-        return NameMapping.of(mappingOf(root));
+        // No snapshot is served in which a run has a column of that name itself.
+        List<MappedField> own = Lists.filter(
+                mappingOf(root).fields(), field -> !field.names().contains(RUN_KEY.name()));
+        return NameMapping.of(Lists.join(own, List.of(MappedField.of(RUN_KEY.fieldId(), RUN_KEY.name()))));
     }
 
     private static MappedFields mappingOf(Node parent) {

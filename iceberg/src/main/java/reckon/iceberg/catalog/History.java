@@ -24,7 +24,7 @@ import reckon.plan.Type;
  * @param layouts every one that it has met, in that order, from which the field ids follow
  */
 record History(String place, List<Snapshot> snapshots, List<Member> runs, List<TableLayout> layouts) {
-    static final StoredFormat FORMAT = new StoredFormat(2, 1);
+    static final StoredFormat FORMAT = new StoredFormat(3, 1);
 
     /** Each has a list of all of its runs for each table. */
     static final int KEPT_SNAPSHOTS = 100;
@@ -61,6 +61,7 @@ record History(String place, List<Snapshot> snapshots, List<Member> runs, List<T
      *
      * @param layout its index among the history's
      * @param partitions for each column that its layout is partitioned by, or else none
+     * @param failure why no manifest could be made of it. Its own is then empty, and its table is refused.
      */
     record Part(
             int layout,
@@ -69,7 +70,8 @@ record History(String place, List<Snapshot> snapshots, List<Member> runs, List<T
             long bytes,
             String manifest,
             long manifestBytes,
-            List<Extent> partitions) {
+            List<Extent> partitions,
+            @Nullable String failure) {
         Part {
             partitions = Objects.requireNonNullElse(partitions, List.of());
         }

@@ -32,6 +32,7 @@ final class HistoryLog {
     private final Ledger ledger;
     private final Records versions;
     private final Records manifests;
+    private final KeyedCopies copies;
     private final OldArrays oldArrays;
     private volatile @Nullable Version cached;
 
@@ -44,6 +45,7 @@ final class HistoryLog {
         Records folder = warehouse.records().within("iceberg").within(namespace.folder());
         versions = folder.within("versions");
         manifests = folder.within("manifests");
+        copies = new KeyedCopies(warehouse, address, folder.within("data"));
     }
 
     Namespace namespace() {
@@ -70,14 +72,21 @@ final class HistoryLog {
         return Set.copyOf(manifests.names("")).containsAll(filesOf(last.history)) ? current() : advance(last.number);
     }
 
+    /** As {@link #mended}, but it looks for lost copies too, which are too many to list for each reader. */
+    History whole() {
+        History history = mended();
+        // The length of a copy that could not be made at first is not in its manifest.
+        return copies.mend(history.runs()) ? advance(latest().number) : history;
+    }
+
     /** @param broken the number of a version that has lost files */
     private synchronized History advance(long broken) {
         while (true) {
             Version last = latest();
             Ledger.Moment moment = ledger.now(namespace.path());
             History before = last.number == broken ? last.history.withoutSnapshots() : last.history;
-            boolean copies = last.isOutdated && last.number != broken;
-            if (!copies && before.shows(moment)) {
+            boolean renews = last.isOutdated && last.number != broken;
+            if (!renews && before.shows(moment)) {
                 return before;
             }
             ledger.requireOwnWarehouse();
@@ -85,9 +94,9 @@ final class HistoryLog {
             String prefix = name + "-"
                     + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
             long id = last.history.nextId(System.currentTimeMillis());
-            SnapshotWriter writer = new SnapshotWriter(warehouse, address, manifests, id, prefix);
+            SnapshotWriter writer = new SnapshotWriter(warehouse, address, manifests, copies, id, prefix);
             History next = writer.write(before, moment);
-            if (versions.create(name, History.FORMAT.pack(copies ? writer.copy(next) : next))) {
+            if (versions.create(name, History.FORMAT.pack(renews ? writer.copy(next) : next))) {
                 // After a long pause the number may be that of a version which has been swept away.
                 return latest().history;
             }
@@ -116,9 +125,9 @@ final class HistoryLog {
     private boolean isOutdated(History history) {
         return history.runs().stream()
                 .flatMap(run -> run.parts().values().stream())
-                .filter(part -> part.files() > 0)
+                .filter(part -> part.files() > 0 && part.failure() == null)
                 .findFirst()
-                .flatMap(part -> manifests.parse(part.manifest(), Manifests::namesSnapshot))
+                .flatMap(part -> manifests.parse(part.manifest(), in -> Manifests.namesOriginals(in, copies)))
                 .orElse(false);
     }
 
@@ -145,11 +154,23 @@ final class HistoryLog {
         }
         List<Long> kept = numbers.subList(numbers.size() - 2, numbers.size());
         Set<String> needed = new HashSet<>();
-        kept.forEach(number -> needed.addAll(filesOf(read(number))));
+        List<History> histories = Lists.map(kept, this::read);
+        histories.forEach(history -> needed.addAll(filesOf(history)));
         // The files of a later version may be being written.
         String later = nameOf(kept.getLast() + 1);
         delete(manifests, name -> name.compareTo(later) < 0 && !needed.contains(name));
         delete(versions, name -> name.compareTo(nameOf(kept.getFirst())) < 0);
+        sweepCopies(histories);
+    }
+
+    /** They are listed before the ledger is read, so a run whose copies are being made is among those that it shows. */
+    private void sweepCopies(List<History> histories) {
+        List<String> names = copies.folder().names("");
+        Ledger.Moment moment = ledger.now(namespace.path());
+        Set<String> needed = new HashSet<>(moment.shown().keySet());
+        Lists.join(histories, List.of(latest().history)).forEach(history -> history.runs().forEach(run -> needed.add(run.id())));
+        needed.retainAll(moment.kept());
+        delete(copies.folder(), Set.copyOf(KeyedCopies.wasteAmong(names, needed))::contains);
     }
 
     private static Set<String> filesOf(History history) {
@@ -164,6 +185,7 @@ final class HistoryLog {
     synchronized void deleteAll() {
         delete(versions, _ -> true);
         delete(manifests, _ -> true);
+        delete(copies.folder(), _ -> true);
     }
 
     private static void delete(Records folder, Predicate<String> isWaste) {

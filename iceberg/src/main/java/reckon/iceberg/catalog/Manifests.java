@@ -87,18 +87,23 @@ final class Manifests {
         return end == null ? null : ByteBuffer.wrap(Base64.getDecoder().decode(end));
     }
 
-    /** As releases up to 0.11.0 wrote it. A reader of changes then skips its files wherever a list gives another snapshot. */
-    static boolean namesSnapshot(InputStream manifest) throws IOException {
+    /** Whether it names the published files themselves, as releases up to 0.18.0 wrote it. */
+    static boolean namesOriginals(InputStream manifest, KeyedCopies copies) throws IOException {
         InputStream whole = new ByteArrayInputStream(manifest.readAllBytes());
         try (DataFileStream<GenericRecord> entries = new DataFileStream<>(whole, new GenericDatumReader<>())) {
-            return entries.hasNext() && entries.next().get(ENTRY_SNAPSHOT) != null;
+            return entries.hasNext() && !copies.isCopy(fileOf(entries.next()).get(DataFile.FILE_PATH.name()).toString());
         } catch (IOException | AvroRuntimeException _) {
             // A damaged one fails the readers of its own table, and must not stop the others.
             return false;
         }
     }
 
-    static byte[] withoutSnapshots(InputStream manifest) throws IOException {
+    private static GenericRecord fileOf(GenericRecord entry) {
+        return (GenericRecord) entry.get("data_file");
+    }
+
+    /** It names the copies, and no snapshot. A reader of changes skips a file wherever a list gives another snapshot than its entry. */
+    static byte[] renewed(InputStream manifest, String runId, KeyedCopies.Made copies) throws IOException {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         try (DataFileStream<GenericRecord> entries = new DataFileStream<>(manifest, new GenericDatumReader<>());
                 DataFileWriter<GenericRecord> writer = new DataFileWriter<>(new GenericDatumWriter<>())) {
@@ -108,6 +113,10 @@ final class Manifests {
             writer.setCodec(CodecFactory.deflateCodec(1)).create(entries.getSchema(), out);
             for (GenericRecord entry : entries) {
                 entry.put(ENTRY_SNAPSHOT, null);
+                GenericRecord file = fileOf(entry);
+                String uri = copies.uriOf(runId, file.get(DataFile.FILE_PATH.name()).toString());
+                file.put(DataFile.FILE_PATH.name(), uri);
+                file.put(DataFile.FILE_SIZE.name(), copies.bytesOf(uri, (long) file.get(DataFile.FILE_SIZE.name())));
                 writer.append(entry);
             }
         }

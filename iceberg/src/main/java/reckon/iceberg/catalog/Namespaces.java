@@ -84,7 +84,7 @@ public final class Namespaces {
         Optional<HistoryLog> found = Optional.empty();
         try {
             found = find(name);
-            return found.map(log -> NamespaceStatus.of(log, log.mended()));
+            return found.map(log -> NamespaceStatus.of(log, log.whole()));
         } catch (ReckonException e) {
             String pattern = found.map(log -> log.namespace().pattern()).orElse("");
             return Optional.of(NamespaceStatus.failing(name, pattern, e.getMessage()));

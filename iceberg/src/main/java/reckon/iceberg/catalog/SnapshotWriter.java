@@ -6,7 +6,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import reckon.input.Parallel;
 import reckon.input.pin.PublishedFile;
@@ -23,7 +25,7 @@ import reckon.warehouse.Warehouse;
  *
  * @param prefix of their names, which no other try has
  */
-record SnapshotWriter(Warehouse warehouse, String address, Records folder, long id, String prefix) {
+record SnapshotWriter(Warehouse warehouse, String address, Records folder, KeyedCopies copies, long id, String prefix) {
     private static final int AT_ONCE = 16;
 
     private record Table(History.TableLayout layout, List<OutputFile> files) {}
@@ -44,8 +46,9 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, long 
                         runs.stream().flatMap(run -> run.tables.stream()).map(Table::layout))
                 .distinct()
                 .toList();
+        KeyedCopies.Made made = copies.make(runs.stream().collect(Collectors.toMap(NewRun::id, NewRun::key)));
         History after =
-                before.after(moment, id, prefix, Parallel.map(runs, AT_ONCE, run -> add(run, layouts)), layouts);
+                before.after(moment, id, prefix, Parallel.map(runs, AT_ONCE, run -> add(run, layouts, made)), layouts);
         writeLists(after, after.current());
         return after;
     }
@@ -58,22 +61,24 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, long 
                         Manifests.listName(snapshot, table), Manifests.list(history, snapshot, table, folder)));
     }
 
-    /** The same snapshots in new files, of which no manifest {@linkplain Manifests#namesSnapshot names a snapshot}. */
+    /** The same snapshots in new files, whose manifests are {@linkplain Manifests#renewed renewed}. */
     History copy(History old) {
         List<History.Snapshot> snapshots = Lists.map(
                 old.snapshots(),
                 snapshot -> new History.Snapshot(
                         snapshot.id(), snapshot.parentId(), snapshot.tag(), snapshot.prefix() + "-" + prefix));
-        History copy =
-                new History(old.place(), snapshots, Parallel.map(old.runs(), AT_ONCE, this::copy), old.layouts());
+        KeyedCopies.Made made = copies.make(
+                old.runs().stream().collect(Collectors.toMap(History.Member::id, History.Member::key, (key, _) -> key)));
+        History copy = new History(
+                old.place(), snapshots, Parallel.map(old.runs(), AT_ONCE, run -> copy(run, made)), old.layouts());
         snapshots.forEach(snapshot -> writeLists(copy, snapshot));
         return copy;
     }
 
-    private History.Member copy(History.Member run) {
+    private History.Member copy(History.Member run, KeyedCopies.Made made) {
         SortedMap<String, History.Part> parts = new TreeMap<>();
         run.parts().forEach((table, part) -> {
-            byte[] manifest = folder.parse(part.manifest(), Manifests::withoutSnapshots)
+            byte[] manifest = folder.parse(part.manifest(), in -> part.failure() != null ? new byte[0] : Manifests.renewed(in, run.id(), made))
                     .orElseThrow(() -> new ReckonException(
                             ReckonException.Kind.TRANSIENT, folder.locationOf(part.manifest()) + " has vanished"));
             String name = Manifests.manifestName(prefix + "-" + run.addedBy(), run.id(), table);
@@ -87,7 +92,8 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, long 
                             part.bytes(),
                             name,
                             manifest.length,
-                            part.partitions()));
+                            part.partitions(),
+ part.failure()));
         });
         return new History.Member(run.id(), run.key(), run.addedBy(), run.removedBy(), parts);
     }
@@ -114,17 +120,25 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, long 
                 name -> !History.fold(name).equals(Fields.RUN_KEY.name()));
     }
 
-    private History.Member add(NewRun run, List<History.TableLayout> layouts) {
+    private History.Member add(NewRun run, List<History.TableLayout> layouts, KeyedCopies.Made made) {
         SortedMap<String, History.Part> parts = new TreeMap<>();
         for (Table table : run.tables) {
             String folded = History.fold(table.layout.table());
             String name = Manifests.manifestName(prefix, run.id, folded);
-            Fields fields = new Fields(layouts, folded);
-            var entries = new DataEntries(
-                    run.key, new Specs(layouts, folded, fields).of(table.layout), fields.flatColumnsOf(table.layout));
-            InMemoryOutputFile out = new InMemoryOutputFile(name);
-            List<History.Extent> partitions = Manifests.write(entries, table.files, out);
-            byte[] manifest = out.toByteArray();
+            byte[] manifest = {};
+            List<History.Extent> partitions = List.of();
+            String failure = null;
+            try {
+                Fields fields = new Fields(layouts, folded);
+                PartitionSpec spec = new Specs(layouts, folded, fields).of(table.layout);
+                InMemoryOutputFile out = new InMemoryOutputFile(name);
+                partitions = Manifests.write(
+                        new DataEntries(run.id, run.key, spec, fields.flatColumnsOf(table.layout), made), table.files, out);
+                manifest = out.toByteArray();
+            } catch (RuntimeException e) {
+                // All of this is in memory, so it would fail again, and stop every other table for good.
+                failure = e.toString();
+            }
             var _ = folder.create(name, manifest);
             parts.put(
                     folded,
@@ -135,7 +149,8 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, long 
                             table.files.stream().mapToLong(OutputFile::bytes).sum(),
                             name,
                             manifest.length,
-                            partitions));
+                            partitions,
+ failure));
         }
         return new History.Member(run.id, run.key, id, History.Member.NEVER, parts);
     }

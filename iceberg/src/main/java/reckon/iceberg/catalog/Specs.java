@@ -71,10 +71,14 @@ final class Specs {
         return spec;
     }
 
-    /** In the types of that layout's files. */
+    /** In the types of that layout's files. Its columns are named by their ids, since Avro spells some names alike. */
     PartitionSpec of(History.TableLayout layout) {
-        List<NestedField> columns = Lists.filter(
-                fields.flatColumnsOf(layout), column -> layout.partitionedBy().contains(column.name()));
+        List<NestedField> columns = fields.flatColumnsOf(layout).stream()
+                .filter(column -> layout.partitionedBy().contains(column.name()))
+                .map(column -> NestedField.from(column)
+                        .withName("column_" + column.fieldId())
+                        .build())
+                .toList();
         Schema schema = new Schema(Lists.join(List.of(Fields.RUN_KEY), columns));
         return PartitionSpecParser.fromJson(schema, jsonOf(idOf(layout), schema).toString());
     }

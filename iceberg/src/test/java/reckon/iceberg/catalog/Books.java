@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.HashSet;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import reckon.plan.Json;
+import reckon.plan.Partitioning;
 import reckon.plan.PublishedPath;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.sql.Sql;
@@ -24,6 +26,19 @@ final class Books implements Ledger {
     final Set<String> kept = new HashSet<>();
     /** Runs once, between a writer's look at the ledger and its first write. */
     Runnable beforeWriting = () -> {};
+
+    /** Of the next runs' files. */
+    List<Partitioning.Value> partition = List.of();
+
+    static String valueOf(String query) {
+        try (Connection database = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = database.createStatement();
+                ResultSet result = statement.executeQuery(query)) {
+            return result.next() ? result.getString(1) : "";
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
+    }
 
     /** A run whose table t has one row. */
     void publish(Path warehouse, String key, String select) {
@@ -50,7 +65,7 @@ final class Books implements Ledger {
                             Map.of(),
                             "seriesEnds",
                             Map.of()));
-            manifest.put("files", List.of(new OutputFile("t", "t/part-00000.parquet", 1, Files.size(file))));
+            manifest.put("files", List.of(new OutputFile("t", "t/part-00000.parquet", 1, Files.size(file)).in(partition)));
             Json.TEXT.writeValue(warehouse.resolve(key).resolve("_run.json"), manifest);
         } catch (SQLException | IOException e) {
             throw new IllegalStateException(e);

@@ -8,11 +8,14 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.StreamSupport;
 import org.apache.avro.file.DataFileReader;
+import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.commons.io.FileUtils;
 import org.apache.iceberg.Snapshot;
@@ -24,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.Json;
+import reckon.plan.Partitioning;
 import reckon.warehouse.Warehouse;
 
 class NamespacesTest {
@@ -164,8 +168,8 @@ class NamespacesTest {
                 .hasSize(5)
                 .allMatch(snapshot -> Files.exists(Path.of(URI.create(snapshot.manifestListLocation()))));
         assertThat(metadataFiles())
-                .as("two versions, six manifests and five lists")
-                .isEqualTo(13);
+                .as("two versions, six manifests, six copies and five lists")
+                .isEqualTo(19);
     }
 
     @Test
@@ -176,7 +180,7 @@ class NamespacesTest {
         }
         namespaces.sweep();
         assertThat(load(namespaces).snapshots()).hasSize(History.KEPT_SNAPSHOTS);
-        assertThat(metadataFiles()).isEqualTo(2 + nights + History.KEPT_SNAPSHOTS + 1);
+        assertThat(metadataFiles()).isEqualTo(2 + 2 * nights + History.KEPT_SNAPSHOTS + 1);
         assertThat(namespaces.drop("billing")).isTrue();
         assertThat(metadataFiles()).isZero();
     }
@@ -206,6 +210,99 @@ class NamespacesTest {
         assertThat(namespaces.refresh().getFirst().problem()).contains("night-2", "missing");
         books.retire("night-2");
         assertThat(namespaces.refresh().getFirst().tables()).containsExactly("t");
+    }
+
+    @Test
+    void readersGetFilesThatHaveTheKeyUntilTheirRunIsRetired() throws IOException {
+        publish("night-1", "i AS v, [i] AS w, {'a': 'x'} AS s FROM range(300000) r(i)");
+        publish("night-2", "2 AS v");
+        assertThat(servedKeys()).containsExactly("night-1 300000 44999850000", "night-2 1 2");
+
+        books.retire("night-1");
+        namespaces.refresh();
+        namespaces.sweep();
+
+        assertThat(copies()).hasSize(1);
+        assertThat(servedKeys()).containsExactly("night-2 1 2");
+    }
+
+    @Test
+    void aCopyThatIsLostOrCouldNotBeMadeIsMadeAgain() throws IOException {
+        publish("night-1", "1 AS v");
+        Path original = warehouse.resolve("night-1/t/part-00000.parquet");
+        Files.delete(copies().getFirst().toPath());
+        Path aside = Files.move(original, warehouse.resolve("aside"));
+        books.publish(warehouse, "night-2", "2 AS v");
+        assertThat(namespaces.refresh().getFirst().problem()).isNull();
+        assertThatThrownBy(this::servedKeys).isInstanceOf(AssertionError.class);
+
+        Files.move(aside, original);
+        namespaces.refresh();
+
+        assertThat(servedKeys()).containsExactly("night-1 1 1", "night-2 1 2");
+    }
+
+    @Test
+    void manifestsThatNameTheOriginalsAreRenewedWithTheirSnapshots() throws IOException {
+        publish("night-1", "1 AS v");
+        Snapshot before = publish("night-2", "2 AS v").currentSnapshot();
+        int night = 0;
+        for (GenericRecord listed : recordsOf(before.manifestListLocation())) {
+            String manifest = listed.get("manifest_path").toString();
+            GenericRecord entry = recordsOf(manifest).getFirst();
+            Path original = warehouse.resolve("night-" + ++night + "/t/part-00000.parquet");
+            ((GenericRecord) entry.get("data_file")).put("file_path", "file://" + original);
+            ((GenericRecord) entry.get("data_file")).put("file_size_in_bytes", Files.size(original));
+            try (var writer = new DataFileWriter<GenericRecord>(new GenericDatumWriter<>())) {
+                writer.create(entry.getSchema(), new File(URI.create(manifest))).append(entry);
+            }
+        }
+        copies().forEach(FileUtils::deleteQuietly);
+
+        namespaces = newLeader();
+
+        assertThat(servedKeys()).containsExactly("night-1 1 1", "night-2 1 2");
+        assertThat(load(namespaces).refs()).containsKeys("after-night-1", "after-night-2");
+    }
+
+    @Test
+    void aTableThatCannotBeDescribedStopsNoOther() throws IOException {
+        books.partition = List.of(new Partitioning.Value("1st", "1"), new Partitioning.Value("_1st", "2"));
+        assertThat(publish("night-1", "1 AS \"1st\", 2 AS _1st").spec().fields())
+                .extracting(field -> field.name())
+                .containsExactly("run_key", "1st", "_1st");
+
+        books.partition = List.of(new Partitioning.Value("v", "no number"));
+        books.publish(warehouse, "night-2", "1 AS v");
+
+        assertThat(namespaces.refresh().getFirst().refused().get("t")).contains("night-2", "cannot be described");
+    }
+
+    @Test
+    void readsTheSampleOfFormat3() throws IOException {
+        History history = History.FORMAT.unpack(
+                Files.readAllBytes(Path.of("src/test/resources/format-3/history")), History.class, "");
+        assertThat(history.sharesOf("t", history.current()))
+                .extracting(share -> share.part().failure() != null)
+                .containsExactly(false, true);
+    }
+
+    private List<File> copies() {
+        return List.copyOf(FileUtils.listFiles(warehouse.toFile(), new String[] {"keyed"}, true));
+    }
+
+    /** Of each file that the current snapshot names, the key, the rows and the sum of v. */
+    private List<String> servedKeys() throws IOException {
+        List<String> found = new ArrayList<>();
+        for (GenericRecord manifest : recordsOf(load(namespaces).currentSnapshot().manifestListLocation())) {
+            for (GenericRecord entry : recordsOf(manifest.get("manifest_path").toString())) {
+                GenericRecord file = (GenericRecord) entry.get("data_file");
+                Path path = Path.of(URI.create(file.get("file_path").toString()));
+                assertThat(path).hasSize((long) file.get("file_size_in_bytes"));
+                found.add(Books.valueOf("SELECT concat_ws(' ', run_key, count(*), sum(v)) FROM read_parquet('%s') GROUP BY run_key".formatted(path)));
+            }
+        }
+        return found;
     }
 
     @Test
