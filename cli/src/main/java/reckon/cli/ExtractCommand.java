@@ -79,7 +79,6 @@ final class ExtractCommand implements Callable<Integer> {
         result.put("tables", contents.tables());
         result.put("repeated", filled.repeated());
         printer.print(result, () -> contents.list().stripTrailing());
-        Printer.requirePrinted();
         return Main.DONE;
     }
 }

@@ -106,7 +106,11 @@ public final class Main {
                 : UsualQuestion.parse(List.of(arguments));
         usual.ifPresent(_ -> Endpoint.prepare());
         try {
-            return usual.isPresent() ? usual.get().call() : parseAndExecute(arguments, json);
+            int exitCode = usual.isPresent() ? usual.get().call() : parseAndExecute(arguments, json);
+            // Not as a failure, which would deny a night that is published.
+            return exitCode == DONE && System.out.checkError()
+                    ? report(UNKNOWN, "the command is done, but its result could not be written to standard output", json)
+                    : exitCode;
         } catch (Exception e) {
             return report(e, json);
         }

@@ -30,7 +30,6 @@ final class OutputCommand extends KeyCommand {
                                 .map(JsonNode::asString)
                                 .collect(Collectors.joining("\n"))
                         : place);
-        Printer.requirePrinted();
         return Main.DONE;
     }
 }

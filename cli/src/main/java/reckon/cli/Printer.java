@@ -1,6 +1,5 @@
 package reckon.cli;
 
-import java.io.IOException;
 import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 import reckon.client.QuickJson;
@@ -15,13 +14,6 @@ final class Printer {
             printJson(result);
         } else {
             System.out.println(Shown.lines(forPeople.get()));
-        }
-    }
-
-    /** For a command whose result is what it prints. */
-    static void requirePrinted() throws IOException {
-        if (System.out.checkError()) {
-            throw new IOException("cannot write the result to standard output. Make room, and repeat the command.");
         }
     }
 

@@ -1,22 +1,27 @@
 package reckon.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static reckon.plan.ReckonException.Kind.USAGE;
 import static reckon.transfer.deliver.Runs.deliver;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import reckon.plan.ReckonException;
 import reckon.s3.S3Store;
 import reckon.sql.Sql;
 import reckon.testing.LocalPostgres;
 import reckon.transfer.deliver.Parcel;
 import reckon.transfer.deliver.PostgresTarget;
+import reckon.transfer.deliver.PublishedRun;
 import reckon.transfer.deliver.Runs;
 import reckon.transfer.extract.Extract;
 import reckon.transfer.place.Place;
@@ -118,6 +123,51 @@ class OrdinaryClientTest {
             }
             waiting.join();
         }
+    }
+
+    @Test
+    void anAuthorityIsCheckedAsPsqlDoesAndAWrongOneIsTheUsersToMend() throws IOException {
+        LocalPostgres server = LocalPostgres.inBerlin();
+        server.psql(SCANS);
+        String own = server.psql("SHOW data_directory").getFirst() + "/server.crt";
+        String other = LocalPostgres.inBerlin().psql("SHOW data_directory").getFirst() + "/server.crt";
+
+        assertThat(january(urlOf(server, "sslmode=require&sslrootcert=" + own))).hasSize(1);
+        for (String wrong : List.of(
+                "sslmode=require&sslrootcert=" + other,
+                "sslmode=verify-full&sslrootcert=" + own,
+                "sslmode=verify-ca&sslrootcert=" + folder.resolve("none"),
+                "sslrootcert=system")) {
+            assertThatThrownBy(() -> january(urlOf(server, wrong)), wrong)
+                    .isInstanceOfSatisfying(ReckonException.class, e -> assertThat(e.kind()).as(e.getMessage()).isEqualTo(USAGE));
+        }
+    }
+
+    @Test
+    void aDeliveryFindsThePrimaryAndItsRepeatWaitsForTheStandby() throws IOException {
+        LocalPostgres primary = LocalPostgres.inBerlin();
+        LocalPostgres readOnly = LocalPostgres.inBerlin();
+        readOnly.psql("ALTER DATABASE postgres SET default_transaction_read_only = on");
+        PostgresUrl both = new PostgresUrl(
+                readOnly.url().replace("/postgres", ",127.0.0.1:" + primary.port() + "/postgres"), Map.of("PGPASSWORD", LocalPostgres.PASSWORD));
+        PublishedRun run = Runs.after(folder, null, "mon", 1, "invoices");
+        deliver(run, new PostgresTarget(both, null, null));
+        primary.psql("ALTER SYSTEM SET synchronous_standby_names = 'away'; SELECT pg_reload_conf()");
+        primary.await("SELECT current_setting('synchronous_standby_names') = 'away'");
+        String waiting = " FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+
+        // The server's checkpointer takes the setting up a moment later, and commits wait only from then on.
+        CompletableFuture<?> repeat;
+        long giveUp = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+        do {
+            repeat = CompletableFuture.supplyAsync(
+                    () -> Uncheck.get(() -> deliver(run, new PostgresTarget(both, null, null))), Thread.ofPlatform()::start);
+            while (!repeat.isDone()) {
+                primary.psql("SELECT pg_cancel_backend(pid)" + waiting);
+            }
+        } while (!repeat.isCompletedExceptionally() && System.nanoTime() - giveUp < 0);
+
+        assertThatThrownBy(repeat::join).hasMessageContainingAll("synchronous replication", "Repeat the command");
     }
 
     private static PostgresUrl urlOf(LocalPostgres database, String parameters) {

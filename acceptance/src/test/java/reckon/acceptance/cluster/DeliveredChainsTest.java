@@ -211,7 +211,7 @@ class DeliveredChainsTest {
 
         assertThat(out.resolve("all/totals.csv")).hasContent("cents\n100\n");
         assertThat(Reckon.call(Manual.shell("reckon output month >/dev/full", folder, cluster))
-                        .expect(1)
+                        .expect(UNKNOWN)
                         .err())
                 .contains("standard output");
     }

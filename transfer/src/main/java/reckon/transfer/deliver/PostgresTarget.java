@@ -24,7 +24,7 @@ public record PostgresTarget(
     public Receipt take(Parcel parcel) throws IOException {
         PublishedRun run = parcel.run;
         OldRows.require(oldRows, parcel);
-        try (Postgres postgres = new Postgres(url)) {
+        try (Postgres postgres = new Postgres(url.ofThePrimary())) {
             begin(postgres, parcel);
             parcel.report("checking the target");
             Changes<RecordedTable> changes = new RecordedTables(postgres, schema).changesFor(parcel, oldRows);
@@ -48,7 +48,7 @@ public record PostgresTarget(
             changes.lacking.forEach((name, target) -> new Deliveries(postgres, target.table.schema())
                     .add(run, target.table.name(), run.rowsOf(name), oldRows));
             parcel.report("committing");
-            postgres.execute("COMMIT");
+            postgres.commit();
             return changes.receipt();
         }
     }

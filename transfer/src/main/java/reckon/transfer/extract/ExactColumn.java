@@ -3,6 +3,7 @@ package reckon.transfer.extract;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
@@ -49,13 +50,9 @@ record ExactColumn(String label, PostgresColumn column, Type type) {
                 : null;
     }
 
-    static boolean isText(String declared) {
-        return declared.replace(" ", "").matches("(?i)text|varchar");
-    }
-
     private static Type declaredType(String label, PostgresColumn column, String declared) {
         String type = declared.toUpperCase(Locale.ROOT).replace(" ", "");
-        if (isText(declared)) {
+        if (type.equals("TEXT") || type.equals("VARCHAR")) {
             return Type.VARCHAR;
         }
         Type decimal = isAmount(column) && type.matches("(DECIMAL|NUMERIC)\\([0-9]{1,2},[0-9]{1,2}\\)")
@@ -92,6 +89,14 @@ record ExactColumn(String label, PostgresColumn column, Type type) {
         return type.equals(Type.VARCHAR) && !column.type().matches("text|varchar|bpchar")
                 ? "CASE WHEN num_nulls(%1$s) = 0 THEN concat(%1$s) END".formatted(value)
                 : value;
+    }
+
+    /** The settings that its text needs, to have all digits and to be read by a cast. They last only while its table is copied. */
+    Stream<String> spellings() {
+        if (!type.equals(Type.VARCHAR) || Type.VARCHAR.equals(typeOf(column))) {
+            return Stream.empty();
+        }
+        return Stream.of(column.type().matches("_?interval") ? "IntervalStyle = postgres" : "extra_float_digits = 3");
     }
 
     ReckonException misfit(String value) {

@@ -91,12 +91,11 @@ public record Extract(PostgresUrl url, List<String> tables, Map<String, String> 
                 return early;
             }
             List<List<ExactColumn>> columns = columnsOf(postgres, relations);
-            if (types.values().stream().anyMatch(ExactColumn::isText)) {
-                // A database may be set to round the floats in a value's text.
-                postgres.execute("SET LOCAL extra_float_digits = 3");
-            }
             for (int i = 0; i < relations.size(); i++) {
+                List<String> spellings = columns.get(i).stream().flatMap(ExactColumn::spellings).distinct().toList();
+                spellings.forEach(setting -> postgres.execute("SET LOCAL " + setting));
                 write(postgres, relations.get(i), columns.get(i), draft, progress);
+                spellings.forEach(setting -> postgres.execute("SET LOCAL " + setting.replaceFirst("=.*", "TO DEFAULT")));
             }
             return snapshot.end();
         } catch (ReckonException e) {

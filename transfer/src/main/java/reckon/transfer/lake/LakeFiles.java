@@ -49,6 +49,11 @@ record LakeFiles(Supplier<S3Store> store) implements FileIO {
         return Map.of();
     }
 
+    boolean has(String location) {
+        String place = plain(location);
+        return S3Address.matches(place) ? store.get().head(S3Address.parse(place)).isPresent() : Files.exists(Path.of(place));
+    }
+
     void store(Path file, String location) throws IOException {
         String place = plain(location);
         if (S3Address.matches(place)) {

@@ -151,9 +151,17 @@ final class LakeTable implements Holder {
         return Objects.requireNonNull(records.get(key));
     }
 
-    void requireWritable() {
+    void requireWritable(LakeFiles lake) {
         if (change.startMetadata().properties().containsKey("encryption.key-id")) {
             throw new ReckonException(ReckonException.Kind.USAGE, this + " is encrypted, which Reckon cannot write");
+        }
+        // A commit reads the current snapshot's files. Without one, nothing else would show that the lake is not mounted here.
+        String metadata = change.startMetadata().metadataFileLocation();
+        if (change.startMetadata().currentSnapshot() == null && metadata != null && !lake.has(metadata)) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "This machine does not find %s, the metadata of %s. Deliver from one that sees the lake's files. Nothing was delivered."
+                            .formatted(metadata, this));
         }
     }
 

@@ -126,7 +126,7 @@ public final class LakeTarget implements Target {
         Changes<LakeTable> changes = new LakeTables(catalog, session, namespace, parcel).changesFor(oldRows, address);
         List<LakeTable> changed = Lists.distinct(Lists.join(
                 Lists.map(changes.deletions, Changes.Deletion::table), List.copyOf(changes.lacking.values())));
-        changed.forEach(LakeTable::requireWritable);
+        changed.forEach(table -> table.requireWritable(lake));
         Map<LakeTable, LakeWriter> writers = new LinkedHashMap<>();
         for (var next : changes.lacking.entrySet()) {
             writers.put(

@@ -85,19 +85,21 @@ final class LakeWriter {
                 parcel.select(published, Lists.map(columns, column -> column.expression() + " AS " + column.sql()));
         String number = "n" + UUID.randomUUID().toString().replace('-', '_');
         Path folder = parcel.bench.temporary(number);
-        parcel.count(
-                published,
-                parcel.bench.copy(
-                        "SELECT *, %s AS %s FROM (%s)"
-                                .formatted(partitions.register(parcel.bench.connection()), number, rows),
-                        folder,
-                        "FORMAT parquet, COMPRESSION zstd, PARTITION_BY (%s), FIELD_IDS {%s}"
-                                .formatted(
-                                        number,
-                                        Sql.commas(
-                                                columns,
-                                                column -> column.sql() + ": "
-                                                        + column.field().fieldId()))));
+        String options = "FORMAT parquet, COMPRESSION zstd, FIELD_IDS {%s}"
+                .formatted(Sql.commas(columns, column -> column.sql() + ": " + column.field().fieldId()));
+        String partitionOfARow = partitions.register(parcel.bench.connection());
+        // PARTITION_BY holds half a million rows before it writes any, and a file without rows is of no use.
+        if (table.spec().isUnpartitioned() && parcel.run.rowsOf(published) > 0) {
+            Path only = Files.createDirectories(folder.resolve(number + "=" + partitionOfARow));
+            parcel.count(published, parcel.bench.copy(rows, only.resolve("all"), options));
+        } else {
+            parcel.count(
+                    published,
+                    parcel.bench.copy(
+                            "SELECT *, %s AS %s FROM (%s)".formatted(partitionOfARow, number, rows),
+                            folder,
+                            "%s, PARTITION_BY (%s)".formatted(options, number)));
+        }
         List<DataFile> stored = new ArrayList<>();
         try (Stream<Path> files = Files.exists(folder) ? Files.walk(folder) : Stream.empty()) {
             for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {

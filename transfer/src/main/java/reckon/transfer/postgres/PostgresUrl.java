@@ -2,11 +2,18 @@ package reckon.transfer.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -33,10 +40,20 @@ public final class PostgresUrl {
             Map.entry("application_name", new Setting("PGAPPNAME", "ApplicationName")),
             Map.entry("connect_timeout", new Setting("PGCONNECT_TIMEOUT", "connectTimeout")),
             Map.entry("channel_binding", new Setting("PGCHANNELBINDING", "channelBinding")),
+            Map.entry("target_session_attrs", new Setting("PGTARGETSESSIONATTRS", "")),
             Map.entry("sslmode", new Setting("PGSSLMODE", "sslmode")),
             Map.entry("sslrootcert", new Setting("PGSSLROOTCERT", "sslrootcert")),
             Map.entry("sslcert", new Setting("PGSSLCERT", "sslcert")),
             Map.entry("sslkey", new Setting("PGSSLKEY", "sslkey"))));
+
+    /** The driver's words for psql's {@code target_session_attrs}. */
+    private static final Map<String, String> SERVERS = new TreeMap<>(Map.of(
+            "any", "any",
+            "read-write", "primary",
+            "primary", "primary",
+            "read-only", "secondary",
+            "standby", "secondary",
+            "prefer-standby", "preferSecondary"));
 
     private final Map<String, String> values = new TreeMap<>();
     private final String hosts;
@@ -66,6 +83,29 @@ public final class PostgresUrl {
             throw malformed();
         }
         database = Objects.requireNonNull(values.getOrDefault("dbname", values.get("user")));
+        if (!SERVERS.containsKey(values.getOrDefault("target_session_attrs", "any"))) {
+            throw new ReckonException(ReckonException.Kind.USAGE, "target_session_attrs is one of " + String.join(", ", SERVERS.keySet()));
+        }
+        if ("system".equals(values.get("sslrootcert"))) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "sslrootcert must name a file, such as /etc/ssl/certs/ca-certificates.crt. Give sslmode=verify-full with it.");
+        }
+    }
+
+    private PostgresUrl(PostgresUrl other) {
+        values.putAll(other.values);
+        hosts = other.hosts;
+        database = other.database;
+    }
+
+    /** Of several hosts, the one that takes writes. */
+    public PostgresUrl ofThePrimary() {
+        PostgresUrl writable = new PostgresUrl(this);
+        if (hosts.contains(",")) {
+            writable.set("target_session_attrs", "primary");
+        }
+        return writable;
     }
 
     public static boolean matches(String target) {
@@ -127,7 +167,26 @@ public final class PostgresUrl {
                 properties.put(property, value);
             }
         });
+        properties.put("targetServerType", SERVERS.get(values.getOrDefault("target_session_attrs", "any")));
+        // psql checks the server's certificate whenever it has an authority, and the driver only if the mode says so.
+        if ("require".equals(values.get("sslmode")) && Files.exists(fileOf("sslrootcert", "root.crt"))) {
+            properties.put("sslmode", "verify-ca");
+        }
+        algorithmOf(fileOf("sslcert", "postgresql.crt")).ifPresent(algorithm -> properties.put("pemKeyAlgorithm", algorithm));
         return properties;
+    }
+
+    private Path fileOf(String setting, String usualName) {
+        return Path.of(values.getOrDefault(setting, System.getProperty("user.home") + "/.postgresql/" + usualName));
+    }
+
+    /** The driver takes a client's key for one of RSA unless it is told. It reports a certificate that it needs and cannot read. */
+    private static Optional<String> algorithmOf(Path certificate) {
+        try (InputStream in = Files.newInputStream(certificate)) {
+            return Optional.of(CertificateFactory.getInstance("X.509").generateCertificate(in).getPublicKey().getAlgorithm());
+        } catch (IOException | CertificateException unreadable) {
+            return Optional.empty();
+        }
     }
 
     @Override

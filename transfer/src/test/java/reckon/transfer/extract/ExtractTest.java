@@ -270,6 +270,19 @@ class ExtractTest {
         assertThat(read("sum(n)", "all_parts", "")).containsExactly("11");
     }
 
+    @Test
+    void aDeclaredTextCanBeCastBackAndOtherViewsKeepTheDatabasesStyle() throws IOException {
+        database.psql("""
+                ALTER DATABASE %1$s SET IntervalStyle = iso_8601; ALTER DATABASE %1$s SET extra_float_digits = 0;
+                CREATE TABLE t AS SELECT interval '1 day' AS term, ARRAY[0.1::float8 + 0.2::float8] AS shares;
+                CREATE VIEW v AS SELECT term::text FROM t""".formatted(database.name()));
+
+        extract(Map.of("t.term", "text", "t.shares", "text"), UNSEEN, "t", "v");
+
+        assertThat(read("term || shares", "t", "")).containsExactly("1 day{0.30000000000000004}");
+        assertThat(read("term", "v", "")).containsExactly("P1D");
+    }
+
     private void createParts() {
         database.psql("""
                 CREATE TABLE a_total AS SELECT 17 AS n; CREATE TABLE plain AS SELECT 1 AS n; CREATE TABLE heir AS SELECT 5 AS n;

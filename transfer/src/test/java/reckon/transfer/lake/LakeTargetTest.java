@@ -1,6 +1,7 @@
 package reckon.transfer.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reckon.transfer.deliver.OldRows.DELETE;
 import static reckon.transfer.deliver.OldRows.KEEP;
@@ -11,6 +12,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.Table;
 import org.junit.jupiter.api.AutoClose;
@@ -313,6 +316,37 @@ class LakeTargetTest {
                         lake.python(
                                 "print(*sorted(table('invoices').scan().to_arrow()['run_key'].to_pylist()), len(table('lines').scan().to_arrow()))"))
                 .containsExactly("mon-b mon-b mon-b wed wed wed wed 7");
+    }
+
+    @Test
+    void aLakeWhoseFilesAreElsewhereIsRefused() throws IOException {
+        lake.writesMetadata = false;
+        lake.python(TWO_TABLES);
+
+        assertThatThrownBy(() -> deliver(night("mon", 1), to(null))).hasMessageContaining("sees the lake's files");
+        assertThat(folder.resolve("lake")).doesNotExist();
+    }
+
+    @Test
+    void wideRowsNeedNotFitInMemory() throws IOException {
+        lake.python("""
+                for name in "t", "split": lake.create_table("billing." + name, pa.schema([(f"c{i}", pa.string()) for i in range(130)]))
+                table("split").update_spec().add_identity("c0").commit()
+                """);
+        String columns = IntStream.range(0, 130).mapToObj("(n %% 100)::TEXT AS c%d"::formatted).collect(Collectors.joining(", "));
+
+        PublishedRun run = Runs.of(folder, "mon", List.of(), "t", "SELECT " + columns + " FROM range(600000) t(n)");
+        PublishedRun.File file = run.files().getFirst();
+        PublishedRun split = new PublishedRun(
+                "mon", run.id(), List.of(), List.of(new PublishedRun.File("split", file.location(), file.rows(), file.crc32c())));
+
+        deliver(run, to(null));
+        assertThatThrownBy(
+                        () -> assertThatCode(() -> deliver(split, to(null))).doesNotThrowAnyException(),
+                        "A known issue no longer shows. Unmark its test, and take it off that page: wide rows in a partitioned table")
+                .hasMessageContaining("Out of Memory");
+
+        assertThat(lake.python("print(len(table('t').scan(\"c129 = '7'\", selected_fields=('c0',)).to_arrow()))")).containsExactly("6000");
     }
 
     private Target to(OldRows oldRows) {

@@ -18,7 +18,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IORunnable;
+import org.apache.commons.io.function.Uncheck;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.catalog.SessionCatalog.SessionContext;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.inmemory.InMemoryCatalog;
@@ -31,6 +33,7 @@ import org.apache.iceberg.rest.RESTResponse;
 import org.apache.iceberg.rest.RESTSessionCatalog;
 import org.apache.iceberg.rest.responses.ConfigResponse;
 import org.apache.iceberg.rest.responses.ErrorResponse;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.eclipse.jetty.ee10.servlet.ServletContextHandler;
 import org.eclipse.jetty.ee10.servlet.ServletHolder;
 import org.eclipse.jetty.server.Server;
@@ -46,6 +49,7 @@ public final class LocalLake implements AutoCloseable {
     public final Queue<IORunnable> beforeCommits = new ConcurrentLinkedQueue<>();
 
     volatile boolean losesAnswers;
+    volatile boolean writesMetadata = true;
     volatile boolean hasTransactions = true;
 
     private final Path python = Tool.READERS.require();
@@ -161,6 +165,13 @@ public final class LocalLake implements AutoCloseable {
                 Consumer<ErrorResponse> onError,
                 Consumer<Map<String, String>> onHeaders) {
             T answer = super.execute(request, type, onError, onHeaders);
+            if (answer instanceof LoadTableResponse table && writesMetadata && table.metadataLocation() != null) {
+                // This catalog keeps it in memory, and real ones beside the table.
+                LakeFiles files = new LakeFiles(() -> Uncheck.get(LocalS3::shared).store());
+                if (!files.has(table.metadataLocation())) {
+                    TableMetadataParser.write(table.tableMetadata(), files.newOutputFile(table.metadataLocation()));
+                }
+            }
             if (losesAnswers && request.method() == HTTPRequest.HTTPMethod.POST) {
                 onError.accept(ErrorResponse.builder()
                         .responseCode(504)
