@@ -149,3 +149,20 @@ the other tables are served. Change the pipeline, and replace or retire the runs
 are kept in the warehouse, in `.reckon/namespaces/`. Their metadata is in `.reckon/iceberg/`. If any of it is lost, or
 the warehouse is moved, it is made again, without the earlier snapshots.
 If a run's files are lost before they are in a snapshot, the namespace answers 503 and names the run, until you restore or retire it.
+
+## The key is in the files
+
+Up to 0.18.0 readers got the published files, and `run_key` was only a partition's value, as Iceberg's specification allows. pyiceberg 0.11 uses that value only for a column that is selected. Otherwise its filter sees NULL, and a night has no rows.
+
+| Option | Verdict |
+|---|---|
+| Something in the metadata | By pyiceberg's source there is nothing. Its filter takes the file's column, the partition of a selected column, or one default for the whole table. No default makes `=` fail either. |
+| Write the key into published files | It would show in `published/` and in every reader of the folder, and mend no earlier night. |
+| Serve no `run_key` | It breaks every reader that uses it. |
+| Rewrite each file with DuckDB | The leader would decode every row, and types might change. |
+| Copy each file's bytes, with one more column behind them | Chosen. `AddedColumn` adds a dictionary of one value for each row group, and splices the footer. |
+
+The price is high: served tables take their space twice in each namespace, the leader reads and writes every served byte once, and a reader that comes sooner waits for that. On S3 the bytes pass through the leader's temporary folder.
+None of this was timed at full size. In a folder, the leader refuses to take more than half of the free space. If pyiceberg mends its filter, the copies can go again.
+
+A copy's name follows from its original, so a new leader goes on where the last one stopped. Copies go when their run is retired or leaves the kept snapshots. The catalog's upkeep and `namespace list` make lost ones again.

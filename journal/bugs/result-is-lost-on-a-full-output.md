@@ -1,7 +1,8 @@
-# `extract` and `output` exited 0 when standard output was full
+# Commands exited 0 when standard output was full
 
 - **Found by** an independent tester (a model).
-- **How it showed.** The list of checksums or the path was missing, and the exit code was 0.
+- **How it showed.** The list of an extract, the path of `output` or a new token's secret was missing, and the exit code was 0.
 - **Cause.** Java's `System.out` swallows errors.
-- **Fix.** Both ask it for errors, and exit 1. Commands whose exit code tells of a change do not.
+- **Fix.** `Main` asks it before it exits with 0, and exits with 3 instead. Exit code 1 would deny a night that is published.
+- **Cost.** A command whose reader closes the pipe early may exit with 3 too.
 - **Test.** `DeliveredChainsTest.aStaleTableGoesOnlyIfThatIsAllowed` sends `output` to `/dev/full`.
