@@ -109,7 +109,10 @@ public final class Main {
             int exitCode = usual.isPresent() ? usual.get().call() : parseAndExecute(arguments, json);
             // Not as a failure, which would deny a night that is published.
             return exitCode == DONE && System.out.checkError()
-                    ? report(UNKNOWN, "the command is done, but its result could not be written to standard output", json)
+                    ? report(
+                            UNKNOWN,
+                            "the command is done, but its result could not be written to standard output",
+                            json)
                     : exitCode;
         } catch (Exception e) {
             return report(e, json);

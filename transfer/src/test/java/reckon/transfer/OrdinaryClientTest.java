@@ -139,7 +139,9 @@ class OrdinaryClientTest {
                 "sslmode=verify-ca&sslrootcert=" + folder.resolve("none"),
                 "sslrootcert=system")) {
             assertThatThrownBy(() -> january(urlOf(server, wrong)), wrong)
-                    .isInstanceOfSatisfying(ReckonException.class, e -> assertThat(e.kind()).as(e.getMessage()).isEqualTo(USAGE));
+                    .isInstanceOfSatisfying(
+                            ReckonException.class,
+                            e -> assertThat(e.kind()).as(e.getMessage()).isEqualTo(USAGE));
         }
     }
 
@@ -149,7 +151,8 @@ class OrdinaryClientTest {
         LocalPostgres readOnly = LocalPostgres.inBerlin();
         readOnly.psql("ALTER DATABASE postgres SET default_transaction_read_only = on");
         PostgresUrl both = new PostgresUrl(
-                readOnly.url().replace("/postgres", ",127.0.0.1:" + primary.port() + "/postgres"), Map.of("PGPASSWORD", LocalPostgres.PASSWORD));
+                readOnly.url().replace("/postgres", ",127.0.0.1:" + primary.port() + "/postgres"),
+                Map.of("PGPASSWORD", LocalPostgres.PASSWORD));
         PublishedRun run = Runs.after(folder, null, "mon", 1, "invoices");
         deliver(run, new PostgresTarget(both, null, null));
         primary.psql("ALTER SYSTEM SET synchronous_standby_names = 'away'; SELECT pg_reload_conf()");
@@ -161,7 +164,8 @@ class OrdinaryClientTest {
         long giveUp = System.nanoTime() + Duration.ofMinutes(1).toNanos();
         do {
             repeat = CompletableFuture.supplyAsync(
-                    () -> Uncheck.get(() -> deliver(run, new PostgresTarget(both, null, null))), Thread.ofPlatform()::start);
+                    () -> Uncheck.get(() -> deliver(run, new PostgresTarget(both, null, null))),
+                    Thread.ofPlatform()::start);
             while (!repeat.isDone()) {
                 primary.psql("SELECT pg_cancel_backend(pid)" + waiting);
             }

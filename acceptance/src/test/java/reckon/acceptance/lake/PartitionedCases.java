@@ -51,7 +51,8 @@ abstract class PartitionedCases {
     @Test
     void aFilterOnTheKeyNeedsNotSelectItAndPartitionsMayHaveAnyNames() {
         Lakehouse house = LAKE.folder;
-        String night = "CREATE TABLE t PARTITIONED BY (\"1st\", _1st) AS SELECT i AS \"1st\", 'x' || i AS _1st, i * 10 AS n FROM range(%d, %d) t(i)";
+        String night =
+                "CREATE TABLE t PARTITIONED BY (\"1st\", _1st) AS SELECT i AS \"1st\", 'x' || i AS _1st, i * 10 AS n FROM range(%d, %d) t(i)";
         house.publish("keyed-1", night.formatted(1, 3));
         house.publish("keyed-2", night.formatted(3, 5));
         house.call("namespace", "create", "keyed", "keyed-*").expect(0);
@@ -61,10 +62,12 @@ abstract class PartitionedCases {
                         "run_key >= 'keyed-1'", List.of(10, 20, 30, 40),
                         "run_key = 'keyed-1' OR n = 40", List.of(10, 20, 40),
                         "run_key LIKE 'keyed-2%' OR _1st = 'x1'", List.of(10, 30, 40))
-                .forEach((condition, amounts) -> assertThat(readers.call("selected", "folder", "keyed.t", condition, "n"))
+                .forEach((condition, amounts) -> assertThat(
+                                readers.call("selected", "folder", "keyed.t", condition, "n"))
                         .as(condition)
                         .isEqualTo(readers.spark("SELECT n FROM folder.keyed.t WHERE " + condition))
-                        .containsExactlyElementsOf(amounts.stream().map("{\"n\": %d}"::formatted).toList()));
+                        .containsExactlyElementsOf(
+                                amounts.stream().map("{\"n\": %d}"::formatted).toList()));
     }
 
     private void assertFinds(String condition, int files, int rows) {

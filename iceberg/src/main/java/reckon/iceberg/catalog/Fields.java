@@ -86,8 +86,8 @@ final class Fields {
 
     NameMapping mapping() {
         // No snapshot is served in which a run has a column of that name itself.
-        List<MappedField> own = Lists.filter(
-                mappingOf(root).fields(), field -> !field.names().contains(RUN_KEY.name()));
+        List<MappedField> own =
+                Lists.filter(mappingOf(root).fields(), field -> !field.names().contains(RUN_KEY.name()));
         return NameMapping.of(Lists.join(own, List.of(MappedField.of(RUN_KEY.fieldId(), RUN_KEY.name()))));
     }
 

@@ -168,7 +168,8 @@ final class HistoryLog {
         List<String> names = copies.folder().names("");
         Ledger.Moment moment = ledger.now(namespace.path());
         Set<String> needed = new HashSet<>(moment.shown().keySet());
-        Lists.join(histories, List.of(latest().history)).forEach(history -> history.runs().forEach(run -> needed.add(run.id())));
+        Lists.join(histories, List.of(latest().history))
+                .forEach(history -> history.runs().forEach(run -> needed.add(run.id())));
         needed.retainAll(moment.kept());
         delete(copies.folder(), Set.copyOf(KeyedCopies.wasteAmong(names, needed))::contains);
     }

@@ -122,7 +122,8 @@ record KeyedCopies(Warehouse warehouse, String address, Records folder) {
             if (e.kind() != ReckonException.Kind.DATA) {
                 throw e;
             }
-            LoggerFactory.getLogger(KeyedCopies.class).warn("A served table lacks rows, so its readers fail: {}", e.getMessage());
+            LoggerFactory.getLogger(KeyedCopies.class)
+                    .warn("A served table lacks rows, so its readers fail: {}", e.getMessage());
             return Optional.empty();
         }
     }
@@ -142,7 +143,8 @@ record KeyedCopies(Warehouse warehouse, String address, Records folder) {
     }
 
     /** A copy of damaged bytes would outlast their repair. */
-    private static void write(PublishedFile file, OpenFile open, AddedColumn keyed, OutputStream out) throws IOException {
+    private static void write(PublishedFile file, OpenFile open, AddedColumn keyed, OutputStream out)
+            throws IOException {
         CRC32C sum = new CRC32C();
         for (long at = 0; at < open.size(); at += STRIDE_BYTES) {
             byte[] bytes = open.read(at, (int) Math.min(STRIDE_BYTES, open.size() - at));
@@ -163,9 +165,7 @@ record KeyedCopies(Warehouse warehouse, String address, Records folder) {
                                 .mapToLong(History.Part::files)
                                 .sum())
                 .collect(Collectors.toMap(History.Member::id, History.Member::key, (key, _) -> key));
-        return !lacking.isEmpty()
-                && !make(lacking).bytes().isEmpty()
-                && !counts().equals(counts);
+        return !lacking.isEmpty() && !make(lacking).bytes().isEmpty() && !counts().equals(counts);
     }
 
     private Map<String, Long> counts() {

@@ -91,7 +91,10 @@ final class Manifests {
     static boolean namesOriginals(InputStream manifest, KeyedCopies copies) throws IOException {
         InputStream whole = new ByteArrayInputStream(manifest.readAllBytes());
         try (DataFileStream<GenericRecord> entries = new DataFileStream<>(whole, new GenericDatumReader<>())) {
-            return entries.hasNext() && !copies.isCopy(fileOf(entries.next()).get(DataFile.FILE_PATH.name()).toString());
+            return entries.hasNext()
+                    && !copies.isCopy(fileOf(entries.next())
+                            .get(DataFile.FILE_PATH.name())
+                            .toString());
         } catch (IOException | AvroRuntimeException _) {
             // A damaged one fails the readers of its own table, and must not stop the others.
             return false;
@@ -114,7 +117,8 @@ final class Manifests {
             for (GenericRecord entry : entries) {
                 entry.put(ENTRY_SNAPSHOT, null);
                 GenericRecord file = fileOf(entry);
-                String uri = copies.uriOf(runId, file.get(DataFile.FILE_PATH.name()).toString());
+                String uri =
+                        copies.uriOf(runId, file.get(DataFile.FILE_PATH.name()).toString());
                 file.put(DataFile.FILE_PATH.name(), uri);
                 file.put(DataFile.FILE_SIZE.name(), copies.bytesOf(uri, (long) file.get(DataFile.FILE_SIZE.name())));
                 writer.append(entry);

@@ -64,8 +64,9 @@ final class ServedTable {
         Schema schema = fields.schemaOf(shares);
         for (History.Share share : shares) {
             if (share.part().failure() != null) {
-                throw new RefusedTable("The files of run '%s' cannot be described to Iceberg: %s. Replace or retire that run."
-                        .formatted(share.run().key(), share.part().failure()));
+                throw new RefusedTable(
+                        "The files of run '%s' cannot be described to Iceberg: %s. Replace or retire that run."
+                                .formatted(share.run().key(), share.part().failure()));
             }
         }
         log.oldArrays().refuse(history, table, shares);

@@ -67,8 +67,8 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, Keyed
                 old.snapshots(),
                 snapshot -> new History.Snapshot(
                         snapshot.id(), snapshot.parentId(), snapshot.tag(), snapshot.prefix() + "-" + prefix));
-        KeyedCopies.Made made = copies.make(
-                old.runs().stream().collect(Collectors.toMap(History.Member::id, History.Member::key, (key, _) -> key)));
+        KeyedCopies.Made made = copies.make(old.runs().stream()
+                .collect(Collectors.toMap(History.Member::id, History.Member::key, (key, _) -> key)));
         History copy = new History(
                 old.place(), snapshots, Parallel.map(old.runs(), AT_ONCE, run -> copy(run, made)), old.layouts());
         snapshots.forEach(snapshot -> writeLists(copy, snapshot));
@@ -78,7 +78,9 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, Keyed
     private History.Member copy(History.Member run, KeyedCopies.Made made) {
         SortedMap<String, History.Part> parts = new TreeMap<>();
         run.parts().forEach((table, part) -> {
-            byte[] manifest = folder.parse(part.manifest(), in -> part.failure() != null ? new byte[0] : Manifests.renewed(in, run.id(), made))
+            byte[] manifest = folder.parse(
+                            part.manifest(),
+                            in -> part.failure() != null ? new byte[0] : Manifests.renewed(in, run.id(), made))
                     .orElseThrow(() -> new ReckonException(
                             ReckonException.Kind.TRANSIENT, folder.locationOf(part.manifest()) + " has vanished"));
             String name = Manifests.manifestName(prefix + "-" + run.addedBy(), run.id(), table);
@@ -93,7 +95,7 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, Keyed
                             name,
                             manifest.length,
                             part.partitions(),
- part.failure()));
+                            part.failure()));
         });
         return new History.Member(run.id(), run.key(), run.addedBy(), run.removedBy(), parts);
     }
@@ -133,7 +135,9 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, Keyed
                 PartitionSpec spec = new Specs(layouts, folded, fields).of(table.layout);
                 InMemoryOutputFile out = new InMemoryOutputFile(name);
                 partitions = Manifests.write(
-                        new DataEntries(run.id, run.key, spec, fields.flatColumnsOf(table.layout), made), table.files, out);
+                        new DataEntries(run.id, run.key, spec, fields.flatColumnsOf(table.layout), made),
+                        table.files,
+                        out);
                 manifest = out.toByteArray();
             } catch (RuntimeException e) {
                 // All of this is in memory, so it would fail again, and stop every other table for good.
@@ -150,7 +154,7 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, Keyed
                             name,
                             manifest.length,
                             partitions,
- failure));
+                            failure));
         }
         return new History.Member(run.id, run.key, id, History.Member.NEVER, parts);
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.types.Types.NestedField;
 import reckon.plan.Json;
 import reckon.plan.Lists;
@@ -63,7 +64,7 @@ final class Specs {
         for (int source : sources.get(id)) {
             spec.withArrayProperty("fields")
                     .addObject()
-                    .put("name", schema.findField(source).name())
+                    .put("name", nameOf(source, schema))
                     .put("transform", "identity")
                     .put("source-id", source)
                     .put("field-id", fieldOf(source));
@@ -71,14 +72,22 @@ final class Specs {
         return spec;
     }
 
-    /** In the types of that layout's files. Its columns are named by their ids, since Avro spells some names alike. */
+    /** Its column's, with the id added if Avro would spell another partition's alike. Spark makes an Avro record of them. */
+    private String nameOf(int source, Schema schema) {
+        String name = schema.findField(source).name();
+        boolean isAmbiguous = sources.stream()
+                .flatMap(List::stream)
+                .filter(other -> other != source && schema.findField(other) != null)
+                .map(other -> AvroSchemaUtil.makeCompatibleName(
+                        schema.findField(other).name()))
+                .anyMatch(AvroSchemaUtil.makeCompatibleName(name)::equals);
+        return isAmbiguous ? name + "_" + fieldOf(source) : name;
+    }
+
+    /** In the types of that layout's files. */
     PartitionSpec of(History.TableLayout layout) {
-        List<NestedField> columns = fields.flatColumnsOf(layout).stream()
-                .filter(column -> layout.partitionedBy().contains(column.name()))
-                .map(column -> NestedField.from(column)
-                        .withName("column_" + column.fieldId())
-                        .build())
-                .toList();
+        List<NestedField> columns = Lists.filter(
+                fields.flatColumnsOf(layout), column -> layout.partitionedBy().contains(column.name()));
         Schema schema = new Schema(Lists.join(List.of(Fields.RUN_KEY), columns));
         return PartitionSpecParser.fromJson(schema, jsonOf(idOf(layout), schema).toString());
     }

@@ -65,7 +65,8 @@ final class Books implements Ledger {
                             Map.of(),
                             "seriesEnds",
                             Map.of()));
-            manifest.put("files", List.of(new OutputFile("t", "t/part-00000.parquet", 1, Files.size(file)).in(partition)));
+            manifest.put(
+                    "files", List.of(new OutputFile("t", "t/part-00000.parquet", 1, Files.size(file)).in(partition)));
             Json.TEXT.writeValue(warehouse.resolve(key).resolve("_run.json"), manifest);
         } catch (SQLException | IOException e) {
             throw new IllegalStateException(e);

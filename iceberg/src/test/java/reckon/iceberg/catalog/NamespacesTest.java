@@ -270,7 +270,7 @@ class NamespacesTest {
         books.partition = List.of(new Partitioning.Value("1st", "1"), new Partitioning.Value("_1st", "2"));
         assertThat(publish("night-1", "1 AS \"1st\", 2 AS _1st").spec().fields())
                 .extracting(field -> field.name())
-                .containsExactly("run_key", "1st", "_1st");
+                .containsExactly("run_key", "1st_1001", "_1st_1002");
 
         books.partition = List.of(new Partitioning.Value("v", "no number"));
         books.publish(warehouse, "night-2", "1 AS v");
@@ -294,12 +294,15 @@ class NamespacesTest {
     /** Of each file that the current snapshot names, the key, the rows and the sum of v. */
     private List<String> servedKeys() throws IOException {
         List<String> found = new ArrayList<>();
-        for (GenericRecord manifest : recordsOf(load(namespaces).currentSnapshot().manifestListLocation())) {
+        for (GenericRecord manifest :
+                recordsOf(load(namespaces).currentSnapshot().manifestListLocation())) {
             for (GenericRecord entry : recordsOf(manifest.get("manifest_path").toString())) {
                 GenericRecord file = (GenericRecord) entry.get("data_file");
                 Path path = Path.of(URI.create(file.get("file_path").toString()));
                 assertThat(path).hasSize((long) file.get("file_size_in_bytes"));
-                found.add(Books.valueOf("SELECT concat_ws(' ', run_key, count(*), sum(v)) FROM read_parquet('%s') GROUP BY run_key".formatted(path)));
+                found.add(Books.valueOf(
+                        "SELECT concat_ws(' ', run_key, count(*), sum(v)) FROM read_parquet('%s') GROUP BY run_key"
+                                .formatted(path)));
             }
         }
         return found;

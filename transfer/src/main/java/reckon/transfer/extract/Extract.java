@@ -92,10 +92,14 @@ public record Extract(PostgresUrl url, List<String> tables, Map<String, String> 
             }
             List<List<ExactColumn>> columns = columnsOf(postgres, relations);
             for (int i = 0; i < relations.size(); i++) {
-                List<String> spellings = columns.get(i).stream().flatMap(ExactColumn::spellings).distinct().toList();
+                List<String> spellings = columns.get(i).stream()
+                        .flatMap(ExactColumn::spellings)
+                        .distinct()
+                        .toList();
                 spellings.forEach(setting -> postgres.execute("SET LOCAL " + setting));
                 write(postgres, relations.get(i), columns.get(i), draft, progress);
-                spellings.forEach(setting -> postgres.execute("SET LOCAL " + setting.replaceFirst("=.*", "TO DEFAULT")));
+                spellings.forEach(
+                        setting -> postgres.execute("SET LOCAL " + setting.replaceFirst("=.*", "TO DEFAULT")));
             }
             return snapshot.end();
         } catch (ReckonException e) {

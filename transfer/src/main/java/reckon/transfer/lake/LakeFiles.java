@@ -51,7 +51,9 @@ record LakeFiles(Supplier<S3Store> store) implements FileIO {
 
     boolean has(String location) {
         String place = plain(location);
-        return S3Address.matches(place) ? store.get().head(S3Address.parse(place)).isPresent() : Files.exists(Path.of(place));
+        return S3Address.matches(place)
+                ? store.get().head(S3Address.parse(place)).isPresent()
+                : Files.exists(Path.of(place));
     }
 
     void store(Path file, String location) throws IOException {

@@ -155,7 +155,8 @@ final class LakeTable implements Holder {
         if (change.startMetadata().properties().containsKey("encryption.key-id")) {
             throw new ReckonException(ReckonException.Kind.USAGE, this + " is encrypted, which Reckon cannot write");
         }
-        // A commit reads the current snapshot's files. Without one, nothing else would show that the lake is not mounted here.
+        // A commit reads the current snapshot's files. Without one, nothing else would show that the lake is not
+        // mounted here.
         String metadata = change.startMetadata().metadataFileLocation();
         if (change.startMetadata().currentSnapshot() == null && metadata != null && !lake.has(metadata)) {
             throw new ReckonException(

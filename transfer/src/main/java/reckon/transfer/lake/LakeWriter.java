@@ -86,7 +86,8 @@ final class LakeWriter {
         String number = "n" + UUID.randomUUID().toString().replace('-', '_');
         Path folder = parcel.bench.temporary(number);
         String options = "FORMAT parquet, COMPRESSION zstd, FIELD_IDS {%s}"
-                .formatted(Sql.commas(columns, column -> column.sql() + ": " + column.field().fieldId()));
+                .formatted(Sql.commas(
+                        columns, column -> column.sql() + ": " + column.field().fieldId()));
         String partitionOfARow = partitions.register(parcel.bench.connection());
         // PARTITION_BY holds half a million rows before it writes any, and a file without rows is of no use.
         if (table.spec().isUnpartitioned() && parcel.run.rowsOf(published) > 0) {

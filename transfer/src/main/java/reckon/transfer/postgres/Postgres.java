@@ -62,7 +62,8 @@ public final class Postgres implements AutoCloseable {
             statement.execute("COMMIT");
             for (SQLWarning warning = statement.getWarnings(); warning != null; warning = warning.getNextWarning()) {
                 if (warning instanceof PSQLWarning own && isFrom(own.getServerErrorMessage(), "SyncRepWaitForLSN")) {
-                    throw new ReckonException(ReckonException.Kind.UNREACHABLE, url + ": " + warning.getMessage() + REPEAT, warning);
+                    throw new ReckonException(
+                            ReckonException.Kind.UNREACHABLE, url + ": " + warning.getMessage() + REPEAT, warning);
                 }
             }
         } catch (SQLException e) {
@@ -127,24 +128,25 @@ public final class Postgres implements AutoCloseable {
             return new ReckonException(ReckonException.Kind.USAGE, message, cause);
         }
         return state.matches("08...|57P..|53300")
-                ? new ReckonException(
-                        ReckonException.Kind.UNREACHABLE,
-                        message + REPEAT,
-                        cause)
+                ? new ReckonException(ReckonException.Kind.UNREACHABLE, message + REPEAT, cause)
                 : new ReckonException(ReckonException.Kind.DATA, message, cause);
     }
 
     /** The driver gives these the code of a lost connection. It fails a wrong host name by itself, without a cause. */
     private static boolean isOfCertificates(SQLException failure) {
-        return causesOf(failure).anyMatch(cause -> cause instanceof GeneralSecurityException || cause instanceof FileNotFoundException)
+        return causesOf(failure)
+                        .anyMatch(cause ->
+                                cause instanceof GeneralSecurityException || cause instanceof FileNotFoundException)
                 || (failure.getCause() == null
-                        && Stream.of(failure.getStackTrace()).anyMatch(frame -> frame.getClassName().equals(MakeSSL.class.getName())));
+                        && Stream.of(failure.getStackTrace())
+                                .anyMatch(frame -> frame.getClassName().equals(MakeSSL.class.getName())));
     }
 
     /** Whether a statement failed since {@code row_security} is off. Its code means any lack of rights. */
     public static boolean isOfAPolicy(Throwable failure) {
         return causesOf(failure)
-                .anyMatch(cause -> cause instanceof PSQLException refusal && isFrom(refusal.getServerErrorMessage(), "check_enable_rls"));
+                .anyMatch(cause -> cause instanceof PSQLException refusal
+                        && isFrom(refusal.getServerErrorMessage(), "check_enable_rls"));
     }
 
     /** A message's text may be in any language. */

@@ -84,7 +84,9 @@ public final class PostgresUrl {
         }
         database = Objects.requireNonNull(values.getOrDefault("dbname", values.get("user")));
         if (!SERVERS.containsKey(values.getOrDefault("target_session_attrs", "any"))) {
-            throw new ReckonException(ReckonException.Kind.USAGE, "target_session_attrs is one of " + String.join(", ", SERVERS.keySet()));
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "target_session_attrs is one of " + String.join(", ", SERVERS.keySet()));
         }
         if ("system".equals(values.get("sslrootcert"))) {
             throw new ReckonException(
@@ -172,7 +174,8 @@ public final class PostgresUrl {
         if ("require".equals(values.get("sslmode")) && Files.exists(fileOf("sslrootcert", "root.crt"))) {
             properties.put("sslmode", "verify-ca");
         }
-        algorithmOf(fileOf("sslcert", "postgresql.crt")).ifPresent(algorithm -> properties.put("pemKeyAlgorithm", algorithm));
+        algorithmOf(fileOf("sslcert", "postgresql.crt"))
+                .ifPresent(algorithm -> properties.put("pemKeyAlgorithm", algorithm));
         return properties;
     }
 
@@ -183,7 +186,10 @@ public final class PostgresUrl {
     /** The driver takes a client's key for one of RSA unless it is told. It reports a certificate that it needs and cannot read. */
     private static Optional<String> algorithmOf(Path certificate) {
         try (InputStream in = Files.newInputStream(certificate)) {
-            return Optional.of(CertificateFactory.getInstance("X.509").generateCertificate(in).getPublicKey().getAlgorithm());
+            return Optional.of(CertificateFactory.getInstance("X.509")
+                    .generateCertificate(in)
+                    .getPublicKey()
+                    .getAlgorithm());
         } catch (IOException | CertificateException unreadable) {
             return Optional.empty();
         }

@@ -333,12 +333,17 @@ class LakeTargetTest {
                 for name in "t", "split": lake.create_table("billing." + name, pa.schema([(f"c{i}", pa.string()) for i in range(130)]))
                 table("split").update_spec().add_identity("c0").commit()
                 """);
-        String columns = IntStream.range(0, 130).mapToObj("(n %% 100)::TEXT AS c%d"::formatted).collect(Collectors.joining(", "));
+        String columns = IntStream.range(0, 130)
+                .mapToObj("(n %% 100)::TEXT AS c%d"::formatted)
+                .collect(Collectors.joining(", "));
 
         PublishedRun run = Runs.of(folder, "mon", List.of(), "t", "SELECT " + columns + " FROM range(600000) t(n)");
         PublishedRun.File file = run.files().getFirst();
         PublishedRun split = new PublishedRun(
-                "mon", run.id(), List.of(), List.of(new PublishedRun.File("split", file.location(), file.rows(), file.crc32c())));
+                "mon",
+                run.id(),
+                List.of(),
+                List.of(new PublishedRun.File("split", file.location(), file.rows(), file.crc32c())));
 
         deliver(run, to(null));
         assertThatThrownBy(
@@ -346,7 +351,8 @@ class LakeTargetTest {
                         "A known issue no longer shows. Unmark its test, and take it off that page: wide rows in a partitioned table")
                 .hasMessageContaining("Out of Memory");
 
-        assertThat(lake.python("print(len(table('t').scan(\"c129 = '7'\", selected_fields=('c0',)).to_arrow()))")).containsExactly("6000");
+        assertThat(lake.python("print(len(table('t').scan(\"c129 = '7'\", selected_fields=('c0',)).to_arrow()))"))
+                .containsExactly("6000");
     }
 
     private Target to(OldRows oldRows) {

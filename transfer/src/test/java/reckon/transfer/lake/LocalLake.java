@@ -167,7 +167,8 @@ public final class LocalLake implements AutoCloseable {
             T answer = super.execute(request, type, onError, onHeaders);
             if (answer instanceof LoadTableResponse table && writesMetadata && table.metadataLocation() != null) {
                 // This catalog keeps it in memory, and real ones beside the table.
-                LakeFiles files = new LakeFiles(() -> Uncheck.get(LocalS3::shared).store());
+                LakeFiles files =
+                        new LakeFiles(() -> Uncheck.get(LocalS3::shared).store());
                 if (!files.has(table.metadataLocation())) {
                     TableMetadataParser.write(table.tableMetadata(), files.newOutputFile(table.metadataLocation()));
                 }
