@@ -1,5 +1,8 @@
 package reckon.input.scan;
 
+import java.util.function.Function;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -57,10 +60,13 @@ public final class Sampling {
                 .toList();
     }
 
-    /** For all records of a file, if that is text of a few lines. */
-    public static Optional<SampleRequest> ofShortText(String root, Source source, String path) {
-        return Optional.of(new Pins(source)
-                        .get(Lists.map(source.files(), PinnedFile::path).indexOf(path)))
+    /** By a file's path, for all of its records, if that is text of a few lines. */
+    public static Function<String, Optional<SampleRequest>> ofShortTexts(String root, Source source) {
+        Pins pins = new Pins(source);
+        Map<String, Integer> places = new HashMap<>();
+        source.files().forEach(file -> places.put(file.path(), places.size()));
+        return path -> Optional.ofNullable(places.get(path))
+                .map(pins::get)
                 .filter(pin -> pin.format().isText() && !source.fields().isEmpty())
                 .filter(pin -> pin.file().rows() <= SHORT_ROWS && pin.file().bytes() <= SHORT_BYTES)
                 .map(pin -> new SampleRequest(root, false, pin, source.fields(), 0, ROWS, SOURCE_BYTES));
