@@ -22,6 +22,7 @@ import reckon.warehouse.Warehouse;
 class ModuleBoundariesTest {
     private static final JavaClasses PRODUCT = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .withImportOption(location -> !location.contains("-tests.jar"))
             .importPackages("reckon");
     private static final ArchRule NO_CYCLES =
             slices().matching("reckon.(**)").should().beFreeOfCycles();

@@ -90,9 +90,10 @@ class DifferencesTest {
                 CREATE TABLE last AS SELECT max(no) AS no FROM tickets;
                 CREATE TABLE numbers AS SELECT no FROM tickets;
                 """;
-        cluster.run("drawn", sql).expect(0);
-        assertThat(Reckon.call("status", "--cluster", cluster.dir()).out())
-                .contains("drawn: This pipeline draws numbers");
+        assertThat(cluster.run("drawn", sql).expect(0).json().path("warnings").toString())
+                .contains("This pipeline draws numbers");
+        // Runs with the same warning share a line, which names the latest.
+        assertThat(Reckon.call("status", "--cluster", cluster.dir()).out()).contains(": This pipeline draws numbers");
         cluster.run("drawn again", sql, "--replaces", "drawn", "--again").expect(0);
         cluster.call("diff", "drawn again").expect(1);
         assertThat(Reckon.call("diff", "drawn again", "--ignore", "tickets.made", "--cluster", cluster.dir())

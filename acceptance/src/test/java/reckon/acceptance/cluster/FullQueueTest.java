@@ -69,7 +69,7 @@ class FullQueueTest {
                             .asInt())
                     .isOne();
             assertThat(waiting).isNotDone();
-            ok(client.post("/v1/runs/old-1/cancel", Map.of()));
+            ok(cancelBy(client, "/v1/runs/old-1/cancel"));
             waiting.join().expect(0);
             assertThat(cluster.status().path("refusals")).isEmpty();
 
@@ -87,7 +87,7 @@ class FullQueueTest {
         var waits = Map.of("key", "shared", "sql", REPORT, "input", input, "priority", "low");
         String cancel = "/v1/runs/shared/cancel";
         assertThat(first.post("/v1/runs?ticket=a", waits).body()).contains("queue_full");
-        assertThat(second.post(cancel, Map.of()).statusCode()).isEqualTo(403);
+        assertThat(cancelBy(second, cancel).statusCode()).isEqualTo(403);
 
         // Its admission waits a few seconds for the writer of a new file.
         Files.writeString(cluster.input().resolve("new.csv"), "id\n1\n");
@@ -100,7 +100,7 @@ class FullQueueTest {
                 () -> admission.isDone()
                         || second.get("/v1/runs/shared/admission").statusCode() == 200);
         Runnable cancelBesideTheFirst = () -> {
-            HttpResponse<String> answer = second.post(cancel, Map.of());
+            HttpResponse<String> answer = cancelBy(second, cancel);
             assertThat(answer.statusCode()).isEqualTo(403);
             assertThat(answer.body()).contains("a submission of 'first' can still start it");
             assertThat(ok(second.get("/v1/runs/shared")).path("error").asString())
@@ -115,7 +115,7 @@ class FullQueueTest {
 
         var runs = Map.of("key", "shared", "sql", OTHER_ENDLESS, "input", input);
         String id = ok(second.post("/v1/runs?ticket=b", runs)).path("run_id").asString();
-        assertThat(first.post(cancel, Map.of()).statusCode()).isEqualTo(403);
+        assertThat(cancelBy(first, cancel).statusCode()).isEqualTo(403);
         for (int time = 0; time < 2; time++) {
             cancelBesideTheFirst.run();
             assertThat(ok(second.get("/v1/runs/shared")).path("run_id").asString())
@@ -124,11 +124,20 @@ class FullQueueTest {
 
         assertThat(first.post("/v1/runs?ticket=a", waits).body()).contains("queue_full");
         assertThat(first.post("/v1/runs?ticket=later", waits).body()).contains("queue_full");
-        assertThat(second.post(cancel, Map.of()).statusCode()).isEqualTo(403);
-        ok(operator.post(cancel, Map.of()));
+        assertThat(cancelBy(second, cancel).statusCode()).isEqualTo(403);
+        ok(cancelBy(operator, cancel));
         assertThat(first.post("/v1/runs?ticket=a", waits).body()).contains("Cancelled");
         assertThat(second.post("/v1/runs?ticket=alone", waits).body()).contains("queue_full");
-        assertThat(ok(second.post(cancel, Map.of())).path("error").asString()).isEqualTo("Cancelled");
+        assertThat(ok(cancelBy(second, cancel)).path("error").asString()).isEqualTo("Cancelled");
+    }
+
+    /** While the warehouse has yet to record a cancellation, the API says to ask again. */
+    private static HttpResponse<String> cancelBy(Http client, String path) {
+        HttpResponse<String> answer;
+        do {
+            answer = client.post(path, Map.of());
+        } while (answer.statusCode() == 503 && answer.body().contains("final only once the warehouse has recorded it"));
+        return answer;
     }
 
     private static Http submitter(RunningCluster cluster, String name) {

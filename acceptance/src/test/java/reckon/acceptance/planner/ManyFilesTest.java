@@ -33,6 +33,11 @@ class ManyFilesTest {
 
             assertThat(cluster.run("week", sql + "> 0").json().path("error").asString())
                     .contains("More than 7", "all that the coordinator has room for");
+            assertThat(cluster.run("copies", sql + "BETWEEN 1 AND 5")
+                            .json()
+                            .path("error")
+                            .asString())
+                    .contains("would count twice");
             assertThat(RunningCluster.table(
                             cluster.run("day", sql + "= 0").expect(0).json(), "t"))
                     .containsExactly("1");

@@ -332,6 +332,7 @@ public final class Catalog implements AutoCloseable {
      */
     public void refuseCopies(Source source, boolean listed, Predicate<Sample> mayPass, InputFiles files) {
         Pins pins = new Pins(source);
+        var shortTexts = Sampling.ofShortTexts(input.root(), source);
         try {
             admitted(source)
                     .ifPresent(found -> Copies.refuse(
@@ -339,7 +340,8 @@ public final class Catalog implements AutoCloseable {
                             found.keys(),
                             source.spec().format(),
                             listed || source.fields().stream().anyMatch(field -> pins.isFilename(field.name())),
-                            file -> Sampling.ofShortText(input.root(), source, file.path())
+                            file -> shortTexts
+                                    .apply(file.path())
                                     .map(request -> mayPass.test(input.sample(source.spec(), request, 0)))
                                     .orElse(true),
                             files));

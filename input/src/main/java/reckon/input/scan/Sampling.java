@@ -1,14 +1,13 @@
 package reckon.input.scan;
 
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import reckon.input.format.SampleRequest;
 import reckon.input.pin.Pins;
-import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.SourceSpec;

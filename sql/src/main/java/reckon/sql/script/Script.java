@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import reckon.plan.Lists;
+import reckon.plan.Spelling;
 import reckon.sql.Limits;
 import reckon.sql.Refusal;
 import reckon.sql.Sql;
@@ -105,7 +106,7 @@ public final class Script {
                 throw new Refusal(
                         index.line(), "the index " + index.key() + " is already defined at line " + other.line());
             }
-            table = other.isTableOrView() && other.name().equalsIgnoreCase(name) ? other : table;
+            table = other.isTableOrView() && Spelling.same(other.name(), name) ? other : table;
         }
         if (table == null || table.place() > index.place()) {
             throw new Refusal(index.line(), "an index must follow the last statement that creates its table, " + name);
