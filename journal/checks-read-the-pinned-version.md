@@ -42,3 +42,14 @@ A task still sees more of the plan than its name covers, but that now reaches on
 
 `RacesTest` takes a night through the leader's own admission, and replaces, cuts, copies or withdraws one file at each step in turn: before the listing, around each survey and check, before the tasks and before the commit.
 It does so with nothing stored, with stored rows and with checkpoints, in a folder and in MinIO. The seed chooses the format, the size and the kind of list. The expected cents are known by construction.
+On 0.18.0 it bills stale, cut and doubled files from both kinds of stored work.
+
+## The cost
+
+`reckon explain` without a cluster admitted 86,400 small CSV files in 900 folders, with a `SHA256SUMS`, three times in turn with 0.18.0. The time includes the start of the process.
+It had 8 cores of a machine that was heavily loaded, so the seconds of CPU say more than those of the clock. Admission through a cluster, and from a bucket, was not timed.
+
+| Release | Seconds | Seconds of CPU |
+|---|---|---|
+| 0.18.0 | 18.9, 19.8, 20.1 | 26.6, 26.7, 25.3 |
+| With these checks, and the new rules for lists | 20.8, 18.2, 23.0 | 28.1, 27.0, 27.7 |

@@ -65,7 +65,6 @@ class CopiesTest extends InputFixture {
         "a (1).csv, a (2).csv",
         "n/a.csv, n/a_resend.csv",
         "n/a.csv, n/old/a.csv",
-        "n/a.csv, n/a.sync-conflict-2027-01-04-10-15-00-by-the-depot-in-kiel.csv",
         "n/a.csv, n/a (1).csv.gz",
         "k=1/a.csv, k=1/a2.csv"
     })
@@ -94,6 +93,14 @@ class CopiesTest extends InputFixture {
         write(second, "id\n1\n");
         assertFails(DATA, () -> admitted("**"), first, second, "is a copy of");
         assertThat(admitted(true, Map.of(), "**")).hasSize(2);
+    }
+
+    @Test
+    void aLongerResendIsFoundHoweverManyWordsItsNameAdds() throws Exception {
+        String resend = "a.sync-conflict-2027-01-04-10-15-00-by-the-depot-in-kiel.csv";
+        write("a.csv", "id\n1\n");
+        write(resend, "id\n1\n2\n");
+        assertFails(DATA, () -> admitted("*.csv"), resend + " is a copy of a.csv");
     }
 
     @Test
