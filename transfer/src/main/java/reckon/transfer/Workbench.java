@@ -14,6 +14,7 @@ import reckon.plan.ReckonException;
 import reckon.sql.Sql;
 import reckon.sql.database.Databases;
 import reckon.task.NamedPipe;
+import reckon.transfer.jdbc.Queries;
 
 /** A DuckDB of one thread, which keeps rows in their order and streams them, and a temporary folder. */
 public final class Workbench implements AutoCloseable {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
 import reckon.plan.Plural;
 import reckon.plan.ReckonException;
+import reckon.plan.Spelling;
 
 /**
  * What one delivery must change in a database or a lake. It compares the target's records with the run's versions by their ids,
@@ -130,7 +131,7 @@ public final class Changes<T extends Holder> {
             // A pipeline's own column of that name may hold anything.
             boolean isCertain = found.doubt() == null
                     && parcel.columnsOf(name).stream()
-                            .noneMatch(column -> column.name().equalsIgnoreCase(Delivery.RUN_KEY));
+                            .noneMatch(column -> Spelling.same(column.name(), Delivery.RUN_KEY));
             Optional<String> loss = table.lossOf(record);
             if (found.rows() == 0 && (isCertain || loss.isPresent())) {
                 throw refusal(

@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
+import reckon.plan.Spelling;
 import reckon.sql.Sql;
 import reckon.transfer.Workbench;
 import reckon.transfer.place.Draft;
@@ -78,7 +79,7 @@ public record CsvTarget(
             return;
         }
         Parcel.Column column = columns.stream()
-                .filter(candidate -> candidate.name().equalsIgnoreCase(splitBy))
+                .filter(candidate -> Spelling.same(candidate.name(), splitBy))
                 .findFirst()
                 .orElseThrow(() -> new ReckonException(
                         USAGE,

@@ -22,6 +22,7 @@ import org.apache.commons.io.output.ProxyOutputStream;
 import reckon.plan.Lists;
 import reckon.plan.Plural;
 import reckon.plan.ReckonException;
+import reckon.plan.Spelling;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
 import reckon.sql.Sql;
@@ -77,7 +78,7 @@ public final class Parcel implements AutoCloseable {
     /** Removes a target's column of this name, or else of this name in another case. */
     public static <T> Optional<T> take(List<T> columns, Function<T, String> nameOf, String name) {
         Optional<T> found = columns.stream()
-                .filter(column -> nameOf.apply(column).equalsIgnoreCase(name))
+                .filter(column -> Spelling.same(nameOf.apply(column), name))
                 .min(Comparator.comparing(column -> !nameOf.apply(column).equals(name)));
         found.ifPresent(columns::remove);
         return found;

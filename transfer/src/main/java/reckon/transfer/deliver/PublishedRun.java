@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
+import reckon.plan.Spelling;
 
 /**
  * A run that stands, as its cluster describes it.
@@ -64,7 +65,7 @@ public record PublishedRun(String key, String id, List<Version> earlier, List<Fi
 
     private String table(String name) {
         return tablesOfAllVersions().stream()
-                .filter(name::equalsIgnoreCase)
+                .filter(Spelling.like(name))
                 .findFirst()
                 .orElseThrow(() -> lacks(name));
     }

@@ -15,6 +15,7 @@ import org.apache.commons.io.function.IORunnable;
 import reckon.plan.Lists;
 import reckon.plan.Plural;
 import reckon.plan.ReckonException;
+import reckon.plan.Spelling;
 import reckon.sql.Sql;
 import reckon.transfer.postgres.Postgres;
 import reckon.transfer.postgres.PostgresColumn;
@@ -76,7 +77,7 @@ record TargetTable(String schema, String name, boolean exists) {
                         + Fit.typeFor(column)
                                 .orElseThrow(() ->
                                         Parcel.misfits(toString(), List.of(column.label() + " is " + column.type())))));
-        if (columns.stream().noneMatch(column -> column.name().equalsIgnoreCase(RUN_KEY))) {
+        if (columns.stream().noneMatch(column -> Spelling.same(column.name(), RUN_KEY))) {
             declared.add(RUN_KEY + " text");
         }
         postgres.execute("CREATE TABLE %s (%s)".formatted(sql(), String.join(", ", declared)));

@@ -15,6 +15,7 @@ import reckon.plan.ColumnFactory;
 import reckon.plan.Lists;
 import reckon.plan.Plural;
 import reckon.plan.ReckonException;
+import reckon.plan.Spelling;
 import reckon.plan.StagePlan;
 import reckon.sql.Sql;
 import reckon.task.TableFiles;
@@ -136,7 +137,7 @@ public record Extract(PostgresUrl url, List<String> tables, Map<String, String> 
         List<List<ExactColumn>> all = new ArrayList<>();
         for (Relation relation : relations) {
             List<ExactColumn> columns = new ArrayList<>();
-            TreeSet<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+            TreeSet<String> names = new TreeSet<>(Spelling.ORDER);
             for (PostgresColumn column : postgres.columnsOf(relation.qualified())) {
                 String label = relation.name() + "." + column.name();
                 if (!names.add(column.name())) {

@@ -20,6 +20,7 @@ import org.apache.iceberg.util.SnapshotUtil;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
+import reckon.plan.Spelling;
 import reckon.transfer.deliver.Delivery;
 import reckon.transfer.deliver.Holder;
 import reckon.transfer.deliver.OldRows;
@@ -72,7 +73,7 @@ final class LakeTable implements Holder {
     }
 
     boolean isSameAs(LakeTable other) {
-        return identifier.name().equalsIgnoreCase(other.identifier.name())
+        return Spelling.same(identifier.name(), other.identifier.name())
                 && loaded.location().equals(other.loaded.location());
     }
 

@@ -22,7 +22,7 @@ import org.postgresql.util.PSQLException;
 import org.postgresql.util.PSQLWarning;
 import org.postgresql.util.ServerErrorMessage;
 import reckon.plan.ReckonException;
-import reckon.transfer.Queries;
+import reckon.transfer.jdbc.Queries;
 
 /**
  * One session, with the settings that psql would have. Whatever is set here lasts only for a transaction, since a pooler may hand

@@ -1,4 +1,4 @@
-package reckon.transfer;
+package reckon.transfer.jdbc;
 
 import java.sql.Connection;
 import java.sql.PreparedStatement;

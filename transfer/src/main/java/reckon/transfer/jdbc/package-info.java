@@ -1,0 +1,2 @@
+/** What the connections to PostgreSQL and to DuckDB share. */
+package reckon.transfer.jdbc;
