@@ -107,3 +107,9 @@ An open run's plan is stored too, in format 9. Let open runs finish before an up
 A run that is left queued or running fails if the plan format has changed, and can be submitted again. A committed one is published. For one of 0.3.0
 or 0.4.0 the first leader may need the warehouse to tell how it ended, and `status` says so while that is away. If nothing shows how it ended, the upgrade is refused
 with the ledger unchanged, and `status` names the run for the earlier release to finish.
+
+## Format 10, in 0.19.0
+
+The label, the entries and the snapshots of the ledger have format 10. A run's record gains the files that it excluded, the filters of its readings, the turn that it repairs and the names of its warnings.
+A skip names the keys that it is for, and a new amendment calls a series separate. The warehouse has the same additions, and keeps format 5, since an earlier release stops at the ledger's label before it reads any.
+`make-samples.sh` and `make-format.sh`, among the resources of `acceptance`, made the samples.

@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reckon.ledger.Witness.Trace;
 import reckon.plan.Json;
 import reckon.plan.Project;
+import reckon.plan.Provenance;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.TableOutline;
@@ -89,7 +90,9 @@ class FormerLogTest {
                 "0.15.0",
                 "format-8",
                 "0.16.0",
-                "format-9"
+                "format-9",
+                "0.18.0",
+                "format-10"
             })
     void logOfDecisionsOpensAsItIs(String release) throws IOException {
         List<LogEntryProto> entries = entriesOf(release);
@@ -323,6 +326,32 @@ class FormerLogTest {
             assertThat(view.era()).isOne();
             assertThat(view.execution(idOf("format-9", "open")).orElseThrow().number())
                     .isEqualTo(1_000_000);
+        }
+    }
+
+    @Test
+    void theExclusionsRepairsSkipsAndSeparateSeriesOfFormat10AreKept() throws IOException {
+        List<LogEntryProto> entries = entriesOf("format-10");
+        for (Log log : List.of(fromSnapshot("format-10", entries), replay(entries))) {
+            LedgerView view = new Replica(log.replica.snapshot()).view();
+            List<Amendment> amendments = view.amendments().stream()
+                    .flatMap(batch -> batch.amendments().stream())
+                    .toList();
+            for (String prefix : List.of("early/", "late/")) {
+                var night = view.run(prefix + "night-1").orElseThrow().profile();
+                assertThat(night.night().excluded()).containsExactly("south.csv");
+                assertThat(night.warnings()).containsExactly("odd");
+                assertThat(view.run(prefix + "total-1-b")
+                                .orElseThrow()
+                                .profile()
+                                .provenance()
+                                .repairs())
+                        .isEqualTo(Provenance.OWN_CHANGE);
+                assertThat(amendments)
+                        .contains(new Amendment.Separated(prefix + "INV"))
+                        .anyMatch(each -> each instanceof Amendment.Skipped skip
+                                && skip.scope().forKeys().equals(List.of(prefix + "night-*")));
+            }
         }
     }
 

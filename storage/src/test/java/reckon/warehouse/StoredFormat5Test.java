@@ -9,6 +9,8 @@ import java.util.Map;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import reckon.plan.Partitioning;
 import reckon.plan.index.Amendment;
 import reckon.plan.night.InputRecord;
@@ -41,6 +43,27 @@ class StoredFormat5Test {
                 .parse(lake.profile().night().input(), in -> InputRecord.decode(in.readAllBytes()))
                 .orElseThrow();
         assertThat(input.tables().values()).singleElement().asString().contains("v1.metadata.json");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"release-0.18.0, 0", "format-5-exclusions, 2"})
+    void readsProjectsWithRetiredNightsAndWhatTheyLeftOut(String sample, int news) throws IOException {
+        PathUtils.copyDirectory(Path.of("src/test/resources", sample, "warehouse"), folder);
+        Warehouse warehouse = Warehouse.open(folder.toString());
+        assertThat(warehouse.receipts())
+                .hasSize(14)
+                .filteredOn(warehouse::shows)
+                .hasSize(12);
+        assertThat(warehouse.receipts())
+                .filteredOn(run -> run.profile().night().excluded().equals(List.of("south.csv")))
+                .hasSize(news);
+        Logbook.Reading logbook = new Logbook(warehouse).read(null);
+        assertThat(logbook.holesSince(null)).isEmpty();
+        assertThat(logbook.series()).isEqualTo(Map.of("early/INV", 48L, "late/INV", 48L));
+        assertThat(logbook.amendments())
+                .flatExtracting(Amendment.Batch::amendments)
+                .filteredOn(Amendment.Separated.class::isInstance)
+                .hasSize(news);
     }
 
     @Test

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Execution(ExecutionMode.CONCURRENT)
 class UpgradedFormatsTest {
     @ParameterizedTest
-    @ValueSource(ints = {4, 5, 6, 7, 8, 9})
+    @ValueSource(ints = {4, 5, 6, 7, 8, 9, 10})
     void noNightIsBilledAgainAndTheNextHasTheNextNumber(int format, @TempDir Path folder) throws IOException {
         try (var _ = UpgradeTest.unpack("format-" + format, folder);
                 RunningCluster cluster = new RunningCluster(folder)) {

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Made each format-N.tar.gz, which never changes: make-format.sh CHECKOUT N, in an empty folder.
-# The checkouts of the ledger's formats 4 to 9 were 043a764d, 73991b96, aafa2260, 7e6d0166, e2372438 and a1dc032c.
+# The checkouts of the ledger's formats 4 to 10 were 043a764d, 73991b96, aafa2260, 7e6d0166, e2372438, a1dc032c and cf8e30e6.
 set -euo pipefail
 reckon=$1/bin/reckon
 format=$2

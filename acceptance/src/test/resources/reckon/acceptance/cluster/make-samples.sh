@@ -29,17 +29,21 @@ find input -type f -exec touch -d '10 minutes ago' {} +
 tenant() {
   call project create "$1" --input-root "$PWD/input"
   call series start "$1/INV" 40
-  if [[ $("$reckon" series --help) == *separate* ]]; then call series separate "$1/INV"; fi
+  local own=()
+  if [[ $("$reckon" series --help) == *separate* ]]; then
+    call series separate "$1/INV"
+    own=(--for "$1/night-*")
+  fi
   call run night.sql --input input/1 --key "$1/night-1" --exclude south.csv
   call run fees.sql --input input/1 --key "$1/fees-1"
-  call index adopt night.sql --run "$1/fees-*" --skip "${skip[@]}"
+  call index adopt night.sql --run "$1/fees-*" --skip "${own[@]}"
   call run total.sql --input input/1 --key "$1/total-1"
   call run night.sql --input input/1 --key "$1/night-1-b" --replaces "$1/night-1"
   call run report.sql --input input/1 --key "$1/report-1" --allow-stale
+  call run total.sql --input input/1 --key "$1/total-1-b" --replaces "$1/total-1"
   call run night.sql --input input/2 --key "$1/night-2"
   call retire "$1/night-1"
 }
-skip=()
 
 "$reckon" credentials --dir credentials
 "$reckon" coordinator init --id c1 --members "c1=$address" --dir c1 --credentials credentials
