@@ -183,7 +183,7 @@ public final class Preparation {
                 // The keeper has them.
             }
             return null;
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | OutOfMemoryError e) {
             // Some errors leave a database unusable.
             closeDatabase();
             return Failures.explain(e, "prepare");

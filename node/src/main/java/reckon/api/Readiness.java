@@ -1,11 +1,13 @@
 package reckon.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How much of a pipeline's input is prepared, as one pass over it has found. The counts are of the sources that can be.
  *
+ * @param project null or empty outside any project
  * @param file the pipeline's name
  * @param listed when the pass began, in ISO 8601
  * @param newFiles those of the prepared ones that this pass has stored
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitingFor why nothing could be prepared, if a source has no file yet
  */
 public record Readiness(
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable String project,
         String file,
         String input,
         String listed,

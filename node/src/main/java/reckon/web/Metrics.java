@@ -153,10 +153,17 @@ public final class Metrics {
     private void nights(String name, String help, List<Readiness> nights, ToDoubleFunction<Readiness> value) {
         GaugeSnapshot.Builder gauge = named("prepare_" + name, help);
         nights.forEach(night -> gauge.dataPoint(GaugeDataPointSnapshot.builder()
-                .labels(Labels.of("pipeline", night.file(), "input", night.input()))
+                .labels(labelsOf(night))
                 .value(value.applyAsDouble(night))
                 .build()));
         all.metricSnapshot(gauge.build());
+    }
+
+    /** All that tells nights apart, since two rows with equal labels fail the whole page. */
+    private static Labels labelsOf(Readiness night) {
+        Labels labels = Labels.of("pipeline", night.file(), "input", night.input());
+        String project = night.project();
+        return project == null || project.isEmpty() ? labels : labels.add("project", project);
     }
 
     private void addPrepared(List<Readiness> nights) {

@@ -89,6 +89,7 @@ final class Pass {
         }
         faults.forEach(fault -> problems.add(new Readiness.Problem("", fault)));
         return new Readiness(
+                request.project(),
                 request.file(),
                 request.input(),
                 listed.truncatedTo(ChronoUnit.SECONDS).toString(),
