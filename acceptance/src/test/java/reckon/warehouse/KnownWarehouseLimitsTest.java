@@ -95,7 +95,7 @@ class KnownWarehouseLimitsTest {
     }
 
     @Test
-    void damageInAFileOfTheFirstReleaseCannotBeSeen() throws IOException {
+    void damageInAFileOfTheFirstReleaseIsFound() throws IOException {
         PathUtils.copyDirectory(Path.of("../storage/src/test/resources/format-1/warehouse"), root);
         Warehouse warehouse = Warehouse.open(root.toString());
         Logbook logbook = new Logbook(warehouse);
@@ -120,7 +120,7 @@ class KnownWarehouseLimitsTest {
     }
 
     @Test
-    void damageFromBeforeTheUpgradeOfTheFirstReleaseCannotBeSeen() throws IOException {
+    void damageFromBeforeTheUpgradeOfTheFirstReleaseIsFound() throws IOException {
         PathUtils.copyDirectory(Path.of("../storage/src/test/resources/format-1/warehouse"), root);
         Warehouse.Published old = Warehouse.open(root.toString()).find("night").orElseThrow();
         assertThat(LateChecksums.areLacking(old)).isTrue();
@@ -131,9 +131,9 @@ class KnownWarehouseLimitsTest {
         Files.write(root.resolve(file.path()), bytes);
         Throwable refusal = catchThrowable(() -> file.requireSame(
                 PublishedFile.summed(root.toString(), List.of(file)).getFirst()));
-        assertThat(refusal)
-                .as("its first checksum is that of the damaged bytes")
-                .isNull();
+        ExpectedToFail.because(
+                "its first checksum is that of the damaged bytes",
+                () -> assertThat(refusal).isNotNull());
     }
 
     private static Publication staged(Staging staging) throws IOException {

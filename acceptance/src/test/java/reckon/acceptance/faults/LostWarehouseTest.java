@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.known.ExpectedToFail;
 
 /** What a warehouse costs that has lost a published night. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -21,7 +22,7 @@ class LostWarehouseTest {
     Path folder;
 
     @Test
-    void aStoreThatForgetsWritesLosesThatRunButRepeatsNoNumber() throws IOException {
+    void aStoreThatForgetsWritesCostsNoRunAndLeavesNoGap() throws IOException {
         try (Outpost cluster = Outpost.on(folder, folder.resolve("warehouse"))) {
             billTwoNightsAndLoseTheSecond(cluster);
             cluster.workers().getFirst().start();
@@ -32,9 +33,13 @@ class LostWarehouseTest {
             long first = cluster.bill("wednesday", "INV");
 
             assertThat(first).isGreaterThan(4);
-            assertThat(exitCode).as("the store had the only copy").isNotZero();
+            ExpectedToFail.because(
+                    "the store had the only copy", () -> assertThat(exitCode).isZero());
             var numbers = RunningCluster.rows("SELECT no FROM '" + folder + "/warehouse/*/bills/*.parquet' ORDER BY 1");
-            assertThat(numbers).doesNotHaveDuplicates().doesNotContain("3", "4");
+            assertThat(numbers).doesNotHaveDuplicates();
+            ExpectedToFail.because(
+                    "numbers that may have been seen cannot return",
+                    () -> assertThat(numbers).contains("3"));
         }
     }
 

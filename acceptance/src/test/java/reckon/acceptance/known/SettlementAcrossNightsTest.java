@@ -50,19 +50,26 @@ class SettlementAcrossNightsTest {
     }
 
     @Test
-    void aShipmentThatIsMovedToTheNextDayIsBilledOnBoth() {
-        assertThat(BILLED).filteredOn(billed -> billed.equals(MOVED)).hasSize(2);
+    void aShipmentThatIsMovedToTheNextDayIsBilledOnce() {
+        assertThat(BILLED).contains(MOVED);
+        ExpectedToFail.because(
+                "it is billed on both nights", () -> assertThat(BILLED).containsOnlyOnce(MOVED));
     }
 
     @Test
-    void aShipmentThatIsDeliveredAgainOnTheNextDayIsBilledOnBoth() {
-        assertThat(BILLED).filteredOn(billed -> billed.equals(DELIVERED_AGAIN)).hasSize(2);
+    void aShipmentThatIsDeliveredAgainOnTheNextDayIsBilledOnce() {
+        assertThat(BILLED).contains(DELIVERED_AGAIN);
+        ExpectedToFail.because(
+                "it is billed on both nights", () -> assertThat(BILLED).containsOnlyOnce(DELIVERED_AGAIN));
     }
 
     @Test
-    void anEventThatComesWithTheNextNightsFilesIsPassedOver() {
-        assertThat(BILLED).doesNotContain(LATE);
-        assertThat(IN_SUSPENSE).noneMatch(row -> row.startsWith(LATE + ","));
+    void anEventThatComesWithTheNextNightsFilesIsBilledOrListed() {
+        ExpectedToFail.because(
+                "it is passed over",
+                () -> assertThat(BILLED.contains(LATE)
+                                || IN_SUSPENSE.stream().anyMatch(row -> row.startsWith(LATE + ",")))
+                        .isTrue());
     }
 
     @Test

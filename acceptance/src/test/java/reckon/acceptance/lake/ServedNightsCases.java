@@ -81,7 +81,7 @@ abstract class ServedNightsCases {
 
     /** The two reads stand for one query, which loads its tables one after the other. */
     @Test
-    void tablesThatAreLoadedAroundANightAgreeOnlyIfPinned() {
+    void tablesThatAreLoadedAroundANightAgree() {
         String night = "CREATE TABLE heads AS SELECT %1$d AS n; CREATE TABLE lines AS SELECT %1$d AS n";
         LAKE.folder.publish("half-1", night.formatted(1));
         LAKE.folder.call("namespace", "create", "halves", "half-*").expect(0);
@@ -91,7 +91,9 @@ abstract class ServedNightsCases {
 
         assertThat(readers.pyiceberg("folder", pinned + ".lines", "true")).isEqualTo(heads);
         List<String> lines = readers.pyiceberg("folder", "halves.lines", "true");
-        assertThat(lines).hasSizeGreaterThan(heads.size()).containsAll(heads);
+        ExpectedToFail.because(
+                "no request says which query it belongs to",
+                () -> assertThat(lines).isEqualTo(heads));
     }
 
     @Test

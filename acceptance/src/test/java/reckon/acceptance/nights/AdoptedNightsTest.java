@@ -231,7 +231,9 @@ class AdoptedNightsTest {
     void aPipelineWithNeitherNumbersNorAnIndexIsUnguarded() {
         office.publish("first", LINES);
         boolean refused = office.submit("second", LINES).path("refused").asBoolean(false);
-        assertThat(refused).as("a report that is run again looks the same").isFalse();
+        ExpectedToFail.because(
+                "a report that is run again looks the same",
+                () -> assertThat(refused).isTrue());
     }
 
     @Test

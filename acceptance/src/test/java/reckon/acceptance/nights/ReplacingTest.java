@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.plan.night.InputRecord;
 import reckon.warehouse.Records;
 
@@ -163,13 +164,13 @@ class ReplacingTest {
     }
 
     @Test
-    void aGlobOverTheWarehouseHasANightAndItsCorrection() {
+    void aToolThatReadsTheWarehouseSeesACorrectedNightOnce() {
         String night = office.publish("night", BY_IDS).path("output").asString();
         office.publish("night-b", BY_IDS, "replaces", office.key("night"));
         List<String> rows = RunningCluster.rows("FROM '" + night + "*/invoices/*.parquet'");
-        assertThat(rows)
-                .as("a replaced run keeps its files, for its credit notes")
-                .hasSize(40);
+        ExpectedToFail.because(
+                "a replaced run keeps its files, for its credit notes",
+                () -> assertThat(rows).hasSize(20));
     }
 
     @Test
