@@ -35,6 +35,13 @@
     </dependency>
     <dependency>
       <groupId>dev.reckon</groupId>
+      <artifactId>reckon-ledger</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.reckon</groupId>
       <artifactId>reckon-simulator</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

@@ -47,4 +47,26 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <!-- For the tests of known issues. -->
+              <includes>
+                <include>reckon/ledger/Scripted*</include>
+                <include>reckon/raft/MemoryWitness*</include>
+                <include>reckon/raft/Model*</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

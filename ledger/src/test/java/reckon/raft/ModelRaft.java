@@ -12,6 +12,14 @@ import reckon.raft.ModelCluster.Entry;
 
 /** Raft as the library runs it behind a {@link Gate}, for one life of a member: with a first vote that changes no term. */
 final class ModelRaft {
+    enum Illness {
+        NONE,
+        /** The member answers the roll call, and takes no part in Raft. */
+        HANGS,
+        /** The log's open segment still has room. A new term needs another, and so the member starts again. */
+        FULL
+    }
+
     /** @param applied the index of the last entry that its ledger has taken */
     static final class Disk {
         final List<Entry> log = new ArrayList<>();
@@ -19,6 +27,7 @@ final class ModelRaft {
         int votedFor = -1;
         int applied = -1;
         boolean isFounder;
+        Illness illness = Illness.NONE;
 
         Disk copy() {
             Disk copy = new Disk();
@@ -69,7 +78,7 @@ final class ModelRaft {
                             .count()
                     >= cluster.majority();
             replicate();
-        } else if (!knowsLeader() && cluster.now >= standAtMillis) {
+        } else if (!knowsLeader() && cluster.now >= standAtMillis && disk.illness != Illness.HANGS) {
             standAtMillis = cluster.now + cluster.random.nextLong(300, 1_000);
             canvass(true, () -> {
                 disk.term++;
@@ -98,7 +107,9 @@ final class ModelRaft {
         for (ModelMember other : cluster.members) {
             if (!other.equals(self)) {
                 cluster.send(self, other, there -> {
-                    if (there.raft.isOpen && Era.of(there.raft.disk.term) == era) {
+                    if (there.raft.isOpen
+                            && there.disk.illness != Illness.HANGS
+                            && Era.of(there.raft.disk.term) == era) {
                         message.accept(there.raft);
                     }
                 });
@@ -157,7 +168,18 @@ final class ModelRaft {
         return grants;
     }
 
+    private boolean failsToStore(long term) {
+        boolean fails = disk.illness == Illness.FULL && term > disk.lastTerm();
+        if (fails) {
+            self.start();
+        }
+        return fails;
+    }
+
     private void lead() {
+        if (failsToStore(disk.term)) {
+            return;
+        }
         leads = true;
         onCommit.clear();
         Arrays.fill(acknowledged, -1);
@@ -182,7 +204,7 @@ final class ModelRaft {
 
     private boolean takes(long term, List<Entry> log, int committed) {
         see(term);
-        if (term < disk.term) {
+        if (term < disk.term || failsToStore(term)) {
             return false;
         }
         heardMillis = cluster.now;

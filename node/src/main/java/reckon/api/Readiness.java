@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param waitingFor why nothing could be prepared, if a source has no file yet
  */
 public record Readiness(
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable String project,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
+        String project,
+
         String file,
         String input,
         String listed,

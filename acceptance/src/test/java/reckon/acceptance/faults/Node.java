@@ -62,6 +62,11 @@ final class Node {
         command.command().set(command.command().indexOf(name) + 1, value);
     }
 
+    /** From its next start on, this command is given the node's own to run. */
+    void wrap(List<String> wrapper) {
+        command.command().addAll(0, wrapper);
+    }
+
     /** From its next start on. */
     void debugAt(Address address) {
         debugAddress = address;

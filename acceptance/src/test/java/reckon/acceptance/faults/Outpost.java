@@ -98,6 +98,39 @@ final class Outpost implements AutoCloseable {
                 target.toString());
     }
 
+    /** Runs a command with an empty disk of its own. */
+    static List<String> withDisk(Path target, String size) {
+        return List.of(
+                "unshare",
+                "--mount",
+                "sh",
+                "-ec",
+                "mount -t tmpfs -o size=" + size + " disk \"$0\"; exec \"$@\"",
+                target.toString());
+    }
+
+    /** Runs a command that sees the mounts of a node which has its own. */
+    static List<String> withMountsOf(Node node) {
+        return List.of("nsenter", "--mount=/proc/" + node.pid() + "/ns/mnt");
+    }
+
+    /** Starts the first worker anew, so that it takes a {@link Trap}. */
+    Node debuggedWorker() throws IOException {
+        Node worker = workers().getFirst();
+        worker.debugAt(Address.parse(host + ":7500"));
+        restart(worker);
+        return worker;
+    }
+
+    /** Returns once the leader knows the new process. */
+    void restart(Node worker) throws IOException {
+        worker.kill();
+        worker.start();
+        awaitWorker(
+                worker.id,
+                seen -> seen.path("alive").asBoolean(false) && seen.path("pid").asLong(0) == worker.pid());
+    }
+
     Node startWorker(String id, List<String> wrapper, Map<String, String> environment) throws IOException {
         return start(
                 id,

@@ -26,6 +26,10 @@ final class Trap implements AutoCloseable {
     enum Place {
         /** An attempt has done its work, and has not told the leader. */
         BEFORE_THE_REPORT("reckon.task.Computed", "<init>"),
+        /** A worker is asked to read the footers of some files. */
+        BEFORE_A_SURVEY("reckon.site.SiteService", "survey"),
+        /** A worker is asked for some rows, from which the planner estimates. */
+        BEFORE_A_SAMPLE("reckon.input.site.LocalSite", "sampleOnWorker"),
         /** An output file is open, and lacks its footer. */
         BEFORE_THE_FOOTER("reckon.output.ParquetWriter", "finish");
 
