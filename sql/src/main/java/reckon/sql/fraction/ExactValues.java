@@ -1,19 +1,15 @@
 package reckon.sql.fraction;
 
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Type;
 import reckon.sql.Refusal;
-import reckon.sql.Sql;
 import reckon.sql.builtin.ExactFunctions;
 import reckon.sql.builtin.ReleasedNumbers;
 import reckon.sql.database.Types;
@@ -30,7 +26,7 @@ import reckon.sql.database.Types;
  * @param columns gives what is known of each column
  */
 public record ExactValues(Function<Column, Value> columns, Use.Listener listener) {
-    private static final Map<String, String> ROUNDINGS = Map.of(
+    static final Map<String, String> ROUNDINGS = Map.of(
             "round", "round",
             "round_even", "round_even",
             "roundbankers", "round_even",
@@ -61,19 +57,9 @@ public record ExactValues(Function<Column, Value> columns, Use.Listener listener
             "%",
             "%");
 
-    /** No last bit changes their results. */
-    private static final Set<String> BLIND =
-            Origin.words("isnan isinf isfinite typeof len length array_length cardinality count struct_extract"
-                    + " struct_extract_at map_keys");
 
-    private static final Set<String> CONSTRUCTORS = Origin.words("list_value list_pack array_value struct_pack row");
 
-    /** They compare lists or structs, or the elements of a list. */
-    private static final Pattern COMPARING =
-            Pattern.compile("min|max|least|greatest|mode|histogram|.*(sort|distinct|grade_up)");
 
-    private static final String QUOTIENT_BODY = "/* quotient */";
-    private static final String ROUNDED_BODY = "/* rounded */";
 
     /** A DOUBLE holds so many digits. */
     private static final int DIGITS = 15;
@@ -82,11 +68,11 @@ public record ExactValues(Function<Column, Value> columns, Use.Listener listener
         return switch (expr) {
             case Expr.Ref ref -> columns.apply(ref.column());
             case Expr.Literal literal -> literal(literal);
-            case Expr.Cast cast -> cast(cast);
+            case Expr.Cast cast -> new ExactCasts(this).cast(cast);
             case Expr.Compare _, Expr.In _ -> comparison(expr);
             case Expr.Case choice -> choice(choice);
             case Expr.Call call -> call(call);
-            case Expr.Template template -> template(template);
+            case Expr.Template template -> template.parts().contains(" BETWEEN ") ? comparison(template) : others().template(template);
             case Expr.And _, Expr.Or _, Expr.Not _, Expr.IsNull _, Expr.TaskIndex _ ->
                 Value.of(expr.mapOperands(operand -> of(operand).expr()), Origin.GIVEN);
         };
@@ -98,7 +84,7 @@ public record ExactValues(Function<Column, Value> columns, Use.Listener listener
                 ? Formula.isExact(cast.to())
                         && (cast.input().type().isFloatingPoint()
                                 || cast.input().type().scale() > cast.to().scale())
-                : ROUNDINGS.containsKey(functionOf(expr));
+                : ROUNDINGS.containsKey(OtherCalls.functionOf(expr));
     }
 
     /** Whether a literal of its result would say all that is known of this constant. */
@@ -134,90 +120,6 @@ public record ExactValues(Function<Column, Value> columns, Use.Listener listener
                         Origin.GIVEN,
                         Formula.of(new Expr.Literal(Type.decimal(width, scale), number.toPlainString())))
                 : Value.of(literal, Origin.MEASURED);
-    }
-
-    private Value cast(Expr.Cast cast) {
-        Type to = cast.to();
-        if (castsElements(cast.input(), to)) {
-            return of(withCastElements(cast.input(), cast));
-        }
-        Value input = of(cast.input());
-        Type from = cast.input().type();
-        Expr plain = new Expr.Cast(input.expr(), to, cast.tryCast());
-        if (to.equals(Type.DOUBLE) && (Formula.isExact(from) || from.equals(Type.BOOLEAN))) {
-            Expr number = from.equals(Type.BOOLEAN) ? input.expr().castTo(Type.INTEGER) : input.expr();
-            return new Value(plain, Origin.GIVEN, Formula.of(number));
-        }
-        Origin origin = input.origin();
-        if (Formula.isExact(to) && input.hasFraction() && origin != Origin.GIVEN) {
-            listener.used(Use.ROUNDED, origin, true);
-            return Value.of(exactCast(input.formula(), to, cast.tryCast()), Origin.GIVEN);
-        }
-        if (origin.isQuotient() && !to.isFloatingPoint() && !keepsDoubles(from, to)) {
-            boolean isAfterLambda = cast.input() instanceof Expr.Template template && has(template, QUOTIENT_BODY);
-            listener.used(
-                    !hasExact(to) ? Use.PRINTED : isAfterLambda ? Use.ACROSS_A_LAMBDA : Use.ROUNDED, origin, false);
-        }
-        return Value.of(plain, to.isFloatingPoint() || origin == Origin.GIVEN ? Origin.MEASURED : origin);
-    }
-
-    private static boolean hasExact(Type type) {
-        return Formula.isExact(type) || type.children().stream().anyMatch(ExactValues::hasExact);
-    }
-
-    private static boolean keepsDoubles(Type from, Type to) {
-        if (from.isFloatingPoint() || !Origin.appliesTo(from)) {
-            return !from.isFloatingPoint() || to.isFloatingPoint();
-        }
-        Iterator<Type> targets = to.children().iterator();
-        return from.children().stream().allMatch(child -> targets.hasNext() && keepsDoubles(child, targets.next()));
-    }
-
-    /** Whether the cast rounds the elements of a list or a struct that is written out, and takes fields in their order. */
-    private static boolean castsElements(Expr made, Type to) {
-        Type from = made.type();
-        if (!CONSTRUCTORS.contains(functionOf(made))
-                || made.operands().isEmpty()
-                || keepsDoubles(from, to)
-                || !hasExact(to)) {
-            return false;
-        }
-        return from.kind() == Type.Kind.STRUCT
-                ? to.kind() == Type.Kind.STRUCT
-                        && !Types.isTuple(to)
-                        && from.children().size() == to.children().size()
-                        && (Types.isTuple(from) || Types.fieldNames(from).equals(Types.fieldNames(to)))
-                : to.kind() == Type.Kind.LIST || to.kind() == Type.Kind.ARRAY;
-    }
-
-    private static Expr withCastElements(Expr made, Expr.Cast cast) {
-        Type to = cast.to();
-        boolean isStruct = to.kind() == Type.Kind.STRUCT;
-        List<Expr> elements = new ArrayList<>();
-        for (Expr element : made.operands()) {
-            Type type = to.children().get(isStruct ? elements.size() : 0);
-            elements.add(element.type().equals(type) ? element : new Expr.Cast(element, type, cast.tryCast()));
-        }
-        Type type = isStruct
-                ? Types.tuple(to.children())
-                : Type.listOf(to.children().getFirst());
-        Expr whole = new Expr.Call(isStruct ? "row" : "list_value", elements, type, false);
-        return type.equals(to) ? whole : new Expr.Cast(whole, to, cast.tryCast());
-    }
-
-    /** As the DOUBLE that it replaces, a tie goes to the even integer, and away from zero in a DECIMAL. */
-    private static Expr exactCast(Formula value, Type to, boolean isTried) {
-        int scale = to.scale();
-        Expr units = value.then(to.kind() == Type.Kind.DECIMAL ? "round_units" : "round_even_units", Formula.of(scale))
-                .whole(isTried);
-        if (scale > 0) {
-            units = Expr.call(
-                    "*",
-                    Type.decimal(38, scale),
-                    new Expr.Cast(units, Type.decimal(38, 0), isTried),
-                    new Expr.Literal(Type.decimal(scale, scale), "0." + "0".repeat(scale - 1) + "1"));
-        }
-        return units.type().equals(to) ? units : new Expr.Cast(units, to, isTried);
     }
 
     private Value comparison(Expr comparison) {
@@ -271,7 +173,7 @@ public record ExactValues(Function<Column, Value> columns, Use.Listener listener
             return roundedAlready((Expr.Call) plain, arguments);
         }
         if (arguments.isEmpty() || !call.arguments().getFirst().type().equals(Type.DOUBLE)) {
-            return unknown(function, plain, arguments);
+            return others().unknown(function, plain, arguments);
         }
         if (function.equals("sign") && comparesKeys(arguments)) {
             Expr sign = arguments.getFirst().formula().then("sign").whole(false);
@@ -354,7 +256,7 @@ public record ExactValues(Function<Column, Value> columns, Use.Listener listener
             return known(plain, first.origin(), formula);
         }
         if (!OPERATORS.containsValue(word) || !arguments.getLast().expr().type().equals(Type.DOUBLE)) {
-            return unknown(function, plain, arguments);
+            return others().unknown(function, plain, arguments);
         }
         Origin origin = Origin.computed(origins(arguments));
         if (origin == Origin.GIVEN && word.startsWith("/")) {
@@ -367,88 +269,15 @@ public record ExactValues(Function<Column, Value> columns, Use.Listener listener
         return origin.hasFraction() ? new Value(expr, origin, formula) : Value.of(expr, origin);
     }
 
-    private Value template(Expr.Template template) {
-        if (template.parts().contains(" BETWEEN ")) {
-            return comparison(template);
-        }
-        List<Value> arguments = Lists.map(template.arguments(), this::of);
-        Expr plain = with(template, Lists.map(arguments, Value::expr));
-        List<Origin> origins = origins(arguments);
-        if (arguments.isEmpty()) {
-            // A lambda's parameter or capture. Its origin counts where the lambda is called.
-            return Value.of(plain, Origin.MEASURED);
-        }
-        if (has(template, ROUNDED_BODY) && Origin.computed(origins) == Origin.GIVEN && !has(template, QUOTIENT_BODY)) {
-            return Value.of(plain, Origin.ROUNDED);
-        }
-        if (has(template, "lambda ")) {
-            // The lambda may round what it is given, whatever the type of its result.
-            boolean rounds = ROUNDINGS.keySet().stream().anyMatch(name -> has(template, Sql.identifier(name) + "("))
-                    || hasExact(template.type());
-            for (Value given :
-                    Lists.filter(arguments, argument -> argument.origin().isQuotient())) {
-                listener.used(rounds && given.hasFraction() ? Use.ACROSS_A_LAMBDA : Use.ROUNDED, given.origin(), false);
-            }
-        }
-        origins = has(template, QUOTIENT_BODY) ? List.of(Origin.LOST) : origins;
-        return Value.of(plain, resultOf(functionOf(template), origins, template.type()));
-    }
-
-    /** A template starts with the quoted name of its function, unless it is a slice. */
-    private static String functionOf(Expr expr) {
-        if (expr instanceof Expr.Template template) {
-            String opening = template.parts().getFirst();
-            return opening.startsWith("\"") ? opening.substring(1, opening.indexOf('"', 1)) : "list_slice";
-        }
-        return expr instanceof Expr.Call call ? call.function() : "";
-    }
-
-    private static boolean has(Expr.Template template, String text) {
-        return template.parts().stream().anyMatch(part -> part.contains(text));
-    }
-
-    /**
-     * A lambda becomes a text, so this comment in it says what its body gives.
-     *
-     * @param isExact whether every use of a quotient in the body has its fraction
-     */
-    public static String remarkOn(Value body, boolean isExact) {
-        return body.origin().isQuotient() || !isExact
-                ? QUOTIENT_BODY
-                : body.origin() == Origin.ROUNDED ? ROUNDED_BODY : "";
-    }
-
-    private Value unknown(String function, Expr plain, List<Value> arguments) {
-        return Value.of(plain, resultOf(function, origins(arguments), plain.type()));
-    }
-
-    /** Of a function that carries no fraction. */
-    Origin resultOf(String function, List<Origin> arguments, Type result) {
-        if (Origin.appliesTo(result)) {
-            if (!result.isFloatingPoint() && COMPARING.matcher(function).matches()) {
-                comparesInexactly(arguments);
-            }
-            return Origin.after(function, arguments);
-        }
-        if (!BLIND.contains(function)) {
-            arguments.stream()
-                    .filter(Origin::isQuotient)
-                    .findFirst()
-                    .ifPresent(origin ->
-                            listener.used(result.equals(Type.BOOLEAN) ? Use.COMPARED : Use.PRINTED, origin, false));
-        }
-        return Origin.GIVEN;
-    }
-
-    void comparesInexactly(List<Origin> origins) {
-        origins.stream().filter(Origin::isQuotient).forEach(origin -> listener.used(Use.COMPARED, origin, false));
+    OtherCalls others() {
+        return new OtherCalls(this);
     }
 
     static List<Origin> origins(List<Value> values) {
         return Lists.map(values, Value::origin);
     }
 
-    private static Expr with(Expr expr, List<Expr> operands) {
+    static Expr with(Expr expr, List<Expr> operands) {
         Iterator<Expr> next = operands.iterator();
         return expr.mapOperands(_ -> next.next());
     }

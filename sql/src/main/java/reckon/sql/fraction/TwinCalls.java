@@ -49,13 +49,13 @@ public final class TwinCalls {
                 PICKS.contains(function) || function.contains("quantile") ? picked(function, arguments) : arguments;
         List<Origin> origins = ExactValues.origins(taken);
         if (!result.equals(Type.DOUBLE) || taken.isEmpty()) {
-            return values.resultOf(function, origins, result);
+            return values.others().resultOf(function, origins, result);
         }
         if (PICKS.contains(function)) {
             return Origin.chosen(origins, result);
         }
         if (!isTotal(function)) {
-            return values.resultOf(function, origins, result);
+            return values.others().resultOf(function, origins, result);
         }
         Origin origin = Origin.computed(origins);
         if (origin == Origin.GIVEN && !function.equals("sum")) {
@@ -175,7 +175,7 @@ public final class TwinCalls {
             arguments.set(compared, (compared == 0 ? before.key(column) : before.sortKey(column)).ref());
         }
         if (written.distinct() && origin == Origin.LOST) {
-            columns.values().comparesInexactly(List.of(origin));
+            columns.values().others().comparesInexactly(List.of(origin));
         }
         // DISTINCT allows no sort key but its arguments.
         List<SortKey> order = written.distinct() || function.equals("fill")

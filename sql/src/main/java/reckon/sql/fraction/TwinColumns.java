@@ -78,9 +78,9 @@ final class TwinColumns {
         return factory.copy(column);
     }
 
-    /** Of a column that has no twin, or not yet. */
+    /** Of a column that has no twin, or not yet. Without one a quotient is lost. */
     void declare(Column column, Origin origin) {
-        known.put(column, Value.of(column.ref(), origin));
+        known.put(column, Value.of(column.ref(), origin.isQuotient() ? Origin.LOST : origin));
     }
 
     /** @return its twin, which the caller must compute */
@@ -96,8 +96,7 @@ final class TwinColumns {
     List<Assignment> define(Column column, Value value) {
         if (!value.hasFraction() || value.expr().makesChoice()) {
             // A twin would draw anew.
-            Origin drawn = value.origin().isQuotient() ? Origin.LOST : value.origin();
-            declare(column, drawn);
+            declare(column, value.origin());
             return List.of();
         }
         return List.of(new Assignment(declareTwin(column, column, value.origin()), value.twin()));
@@ -162,7 +161,7 @@ final class TwinColumns {
 
     /** An order that must stay one of DOUBLEs. */
     List<SortKey> inexactOrder(List<SortKey> order) {
-        values.comparesInexactly(Lists.map(order, key -> of(key.column()).origin()));
+        values.others().comparesInexactly(Lists.map(order, key -> of(key.column()).origin()));
         return sorted(order, this::current);
     }
 

@@ -181,7 +181,7 @@ public final class Twins {
             Column column = all.get(i);
             Origin origin = Origin.chosen(Lists.map(rows, row -> row.get(i).origin()), column.type());
             declare(column, origin);
-            if (columns.of(column).hasFraction()) {
+            if (column.type().equals(Type.DOUBLE) && origin.hasFraction()) {
                 all.add(columns.declareTwin(column, column, origin));
                 twinned.add(i);
             }

@@ -21,6 +21,7 @@ import reckon.sql.database.Session;
 import reckon.sql.database.Types;
 import reckon.sql.fraction.ExactValues;
 import reckon.sql.fraction.Origin;
+import reckon.sql.fraction.OtherCalls;
 import reckon.sql.fraction.Value;
 import reckon.sql.write.SqlWriter;
 import tools.jackson.databind.JsonNode;
@@ -170,7 +171,7 @@ public final class Constants {
         List<Boolean> uses = new ArrayList<>();
         Value value = withoutColumns(uses::add).of(body);
         exactUses += Collections.frequency(uses, true);
-        return ExactValues.remarkOn(value, !uses.contains(false)) + SqlWriter.expression(value.expr(), 0);
+        return OtherCalls.remarkOn(value, !uses.contains(false)) + SqlWriter.expression(value.expr(), 0);
     }
 
     /** How often a constant or a lambda has been given a fraction in place of a DOUBLE. */
