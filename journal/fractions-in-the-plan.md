@@ -45,3 +45,28 @@ An argument that DuckDB must know as it binds, as in `range(ceil(2.1 / 0.3)::INT
 - A sum over a choice with a true DOUBLE was first called a true DOUBLE. The seeded test found wrong cents in groups without any such row.
 - The audit of whole statements first lost the places of columns beside a table function, and passed a rounded window. A quotient without a place now taints every DOUBLE without one.
 - `1 / (x / 0)` is a finite DOUBLE within a formula of fractions, and its text sorted above NaN. Keys now read such a value by its digits.
+
+## Does it fail closed?
+
+Rules were taken out of a copy, and 18 chains of `FractionChainsTest` were run on each.
+
+| Without | Exact | Refused | Wrong |
+|---|---|---|---|
+| Twins in a step's reader | 0 | 18 | 0 |
+| `sum` and `avg` | 9 | 9 | 0 |
+| `coalesce`, `TRY`, `least` and `greatest` | 14 | 4 | 0 |
+
+## The cost
+
+Seconds of a run on two workers that share eight cores, on a machine that was busy with other work. The releases ran in turn, four times each. The first run is cold, and the range is that of the other three.
+
+| Job | 0.18.0, first | Later | Now, first | Later |
+|---|---|---|---|---|
+| The settlement, a million events | 2.38 | 0.95 to 1.09 | 2.30 | 0.92 to 1.07 |
+| TPC-H at scale 0.2 | 4.04 | 2.31 to 2.69 | 4.25 | 2.26 to 2.62 |
+| `round(a - a / b, 2)` on 4 million rows | 1.54 | 0.71 to 0.93 | 1.34 | 0.69 to 0.80 |
+| The same through a view, which was inexact | 0.54 | 0.30 to 0.40 | 1.58 | 1.13 to 1.37 |
+| `WHERE a / b > 500`, which was inexact | 0.41 | 0.26 to 0.32 | 0.73 | 0.74 to 0.81 |
+
+The settlement's `explain` is the same in both, line for line. Its later runs replace the first and do little work, so they mostly time admission. All 22 tables of TPC-H equal those of DuckDB 1.5.1.
+A twin costs about 0.4 microseconds of a core for each row, to write its text and pass it to DuckDB. Neither job was timed at full size.
