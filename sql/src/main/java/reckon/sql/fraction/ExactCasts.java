@@ -31,8 +31,11 @@ record ExactCasts(ExactValues values) {
         }
         if (origin.isQuotient() && !to.isFloatingPoint() && !keepsDoubles(from, to)) {
             boolean isAfterLambda = cast.input() instanceof Expr.Template template && OtherCalls.divides(template);
-            values.listener().used(
-                    !hasExact(to) ? Use.PRINTED : isAfterLambda ? Use.ACROSS_A_LAMBDA : Use.ROUNDED, origin, false);
+            values.listener()
+                    .used(
+                            !hasExact(to) ? Use.PRINTED : isAfterLambda ? Use.ACROSS_A_LAMBDA : Use.ROUNDED,
+                            origin,
+                            false);
         }
         return Value.of(plain, to.isFloatingPoint() || origin == Origin.GIVEN ? Origin.MEASURED : origin);
     }

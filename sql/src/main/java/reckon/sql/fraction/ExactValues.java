@@ -12,7 +12,6 @@ import reckon.plan.Type;
 import reckon.sql.Refusal;
 import reckon.sql.builtin.ExactFunctions;
 import reckon.sql.builtin.ReleasedNumbers;
-import reckon.sql.database.Types;
 
 /**
  * Makes the roundings, casts and comparisons of an expression take the fractions of their quotients. Types stay, and so does
@@ -57,10 +56,6 @@ public record ExactValues(Function<Column, Value> columns, Use.Listener listener
             "%",
             "%");
 
-
-
-
-
     /** A DOUBLE holds so many digits. */
     private static final int DIGITS = 15;
 
@@ -72,7 +67,8 @@ public record ExactValues(Function<Column, Value> columns, Use.Listener listener
             case Expr.Compare _, Expr.In _ -> comparison(expr);
             case Expr.Case choice -> choice(choice);
             case Expr.Call call -> call(call);
-            case Expr.Template template -> template.parts().contains(" BETWEEN ") ? comparison(template) : others().template(template);
+            case Expr.Template template ->
+                template.parts().contains(" BETWEEN ") ? comparison(template) : others().template(template);
             case Expr.And _, Expr.Or _, Expr.Not _, Expr.IsNull _, Expr.TaskIndex _ ->
                 Value.of(expr.mapOperands(operand -> of(operand).expr()), Origin.GIVEN);
         };

@@ -35,11 +35,13 @@ public record OtherCalls(ExactValues values) {
         }
         if (has(template, "lambda ")) {
             // The lambda may round what it is given, whatever the type of its result.
-            boolean rounds = ExactValues.ROUNDINGS.keySet().stream().anyMatch(name -> has(template, Sql.identifier(name) + "("))
-                    || ExactCasts.hasExact(template.type());
+            boolean rounds =
+                    ExactValues.ROUNDINGS.keySet().stream().anyMatch(name -> has(template, Sql.identifier(name) + "("))
+                            || ExactCasts.hasExact(template.type());
             for (Value given :
                     Lists.filter(arguments, argument -> argument.origin().isQuotient())) {
-                values.listener().used(rounds && given.hasFraction() ? Use.ACROSS_A_LAMBDA : Use.ROUNDED, given.origin(), false);
+                values.listener()
+                        .used(rounds && given.hasFraction() ? Use.ACROSS_A_LAMBDA : Use.ROUNDED, given.origin(), false);
             }
         }
         origins = has(template, QUOTIENT_BODY) ? List.of(Origin.LOST) : origins;
@@ -91,13 +93,15 @@ public record OtherCalls(ExactValues values) {
             arguments.stream()
                     .filter(Origin::isQuotient)
                     .findFirst()
-                    .ifPresent(origin ->
-                            values.listener().used(result.equals(Type.BOOLEAN) ? Use.COMPARED : Use.PRINTED, origin, false));
+                    .ifPresent(origin -> values.listener()
+                            .used(result.equals(Type.BOOLEAN) ? Use.COMPARED : Use.PRINTED, origin, false));
         }
         return Origin.GIVEN;
     }
 
     void comparesInexactly(List<Origin> origins) {
-        origins.stream().filter(Origin::isQuotient).forEach(origin -> values.listener().used(Use.COMPARED, origin, false));
+        origins.stream()
+                .filter(Origin::isQuotient)
+                .forEach(origin -> values.listener().used(Use.COMPARED, origin, false));
     }
 }

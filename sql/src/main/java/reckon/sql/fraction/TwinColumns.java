@@ -161,7 +161,8 @@ final class TwinColumns {
 
     /** An order that must stay one of DOUBLEs. */
     List<SortKey> inexactOrder(List<SortKey> order) {
-        values.others().comparesInexactly(Lists.map(order, key -> of(key.column()).origin()));
+        values.others()
+                .comparesInexactly(Lists.map(order, key -> of(key.column()).origin()));
         return sorted(order, this::current);
     }
 
