@@ -175,12 +175,20 @@ class AdoptedNightsTest {
     }
 
     @Test
-    void aReportOfTheNightsUnderTheirTablesNameStopsNoNight() {
+    void aReportOfTheNightsUnderTheirTablesNameTakesOneSkip() {
         String night = LINES.replace(";", " ANTI JOIN claimed('$own') USING (id);") + ON_IDS;
         office.publish("night-1", night);
-        office.publish("report", "CREATE TABLE $own_lines AS FROM 'published/$own-night-*/$own_lines/*.parquet'");
+        String report = "CREATE TABLE $own_lines AS FROM 'published/$own-night-*/$own_lines/*.parquet'";
+        office.publish("report-1", report);
         deliver(2, 4);
+        assertThat(office.refusal("night-2", night)).contains(office.key("report-1"));
+        office.adoptRuns(night, "report-*", "--skip", "--for=$own-night-*").expect(0);
         assertThat(table(office.publish("night-2", night), "*_lines")).containsExactly("3,Acme");
+
+        office.publish("report-2", report);
+        deliver(3, 5);
+        assertThat(office.refusal("other", night)).contains("--for");
+        assertThat(table(office.publish("night-3", night), "*_lines")).containsExactly("4,Acme");
     }
 
     @Test
