@@ -38,7 +38,7 @@ record FolderRecords(FolderLayout layout, Path folder, Disk disk, Drafts drafts)
 
     /** Not by way of staging, whose drafts are swept away sooner than a large one is written. */
     @Override
-    public void store(String name, IOConsumer<OutputStream> writer) {
+    public void store(String name, Path spool, IOConsumer<OutputStream> writer) {
         Path draft = folder.resolve(name + "." + UUID.randomUUID());
         try {
             disk.createFolders(folder);

@@ -1,6 +1,7 @@
 package reckon.warehouse;
 
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.apache.commons.io.function.IOConsumer;
@@ -24,8 +25,12 @@ public interface Records {
         var _ = create(name, bytes);
     }
 
-    /** For a large file, whose bytes follow from its name. A writer that is killed may leave {@code NAME.SOMETHING}. */
-    void store(String name, IOConsumer<OutputStream> writer);
+    /**
+     * For a large file, whose bytes follow from its name. A writer that is killed may leave {@code NAME.SOMETHING}.
+     *
+     * @param spool where the bytes may lie on their way to a store. The caller deletes it.
+     */
+    void store(String name, Path spool, IOConsumer<OutputStream> writer);
 
     /** Of the warehouse. A store has no end. */
     default long freeBytes() {

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.apache.commons.io.function.IOConsumer;
-import reckon.input.Scratch;
 import reckon.plan.ReckonException;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
@@ -20,17 +19,14 @@ record S3Records(S3Store store, LockedObjects objects, S3Address folder) impleme
     }
 
     @Override
-    public void store(String name, IOConsumer<OutputStream> writer) {
-        Path local = Scratch.newPath(".upload");
+    public void store(String name, Path spool, IOConsumer<OutputStream> writer) {
         try {
-            try (OutputStream out = Files.newOutputStream(local)) {
+            try (OutputStream out = Files.newOutputStream(spool)) {
                 writer.accept(out);
             }
-            store.upload(local, folder.resolve(name));
+            store.upload(spool, folder.resolve(name));
         } catch (IOException e) {
             throw ReckonException.of("write " + locationOf(name), e);
-        } finally {
-            Scratch.delete(local);
         }
     }
 

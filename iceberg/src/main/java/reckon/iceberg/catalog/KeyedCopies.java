@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.zip.CRC32C;
 import org.slf4j.LoggerFactory;
 import reckon.input.Failures;
 import reckon.input.Parallel;
+import reckon.input.Scratch;
 import reckon.input.pin.PublishedFile;
 import reckon.input.store.OpenFile;
 import reckon.input.store.Store;
@@ -135,7 +137,12 @@ record KeyedCopies(Warehouse warehouse, String address, Records folder) {
             try (OpenFile open = store.open(file.entryIn(store))) {
                 AddedColumn keyed = AddedColumn.to(open, Fields.RUN_KEY.name(), file.key());
                 if (!exists) {
-                    folder.store(copy.name, out -> write(file, open, keyed, out));
+                    Path spool = Scratch.newPath(ENDING);
+                    try {
+                        folder.store(copy.name, spool, out -> write(file, open, keyed, out));
+                    } finally {
+                        Scratch.delete(spool);
+                    }
                 }
                 return keyed.fileBytes();
             }
