@@ -90,7 +90,7 @@ of their folder under `.reckon/claims/`. So the ledger alone refuses a repeated 
 | `.reckon/account-*.bin` | what `show` tells of a run: version, then deflated Smile | first byte, 1 |
 | `.reckon/claims/INDEX/id=N/` | a run's keys, sorted, as Parquet in blocks of 4,096 with the columns `key_1`, `key_2` and so on, and `_files` with their checksums: version, then deflated Smile | first byte of `_files`, 2 |
 | `.reckon/copies-*.bin` | the files whose copies on workers' disks differ: version, then deflated Smile | first byte, 1 |
-| `.reckon/namespaces/*`, `.reckon/iceberg/*/versions/*` | an Iceberg namespace and its snapshots: version, then deflated Smile. An empty `NAME.1` drops `NAME`, `NAME.2` defines it again, and the highest counts. | first byte, 1 for a namespace and 2 for its snapshots |
+| `.reckon/namespaces/*`, `.reckon/iceberg/*/versions/*` | an Iceberg namespace and its snapshots: version, then deflated Smile. An empty `NAME.1` drops `NAME`, `NAME.2` defines it again, and the highest counts. | first byte, 1 for a namespace and 3 for its snapshots |
 | `.reckon/identity.json`, `.reckon/log-*.json` | JSON; an entry in the order `format`, `entry`, `entryChecksum`, `files`, `filesChecksum` | `"format": 5` |
 
 A file of a partitioned table has its `partition` in `files`. A release that does not know that field reads the same rows.
