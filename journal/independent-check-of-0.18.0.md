@@ -4,6 +4,9 @@ The tester (a model) had written none of the engine. It recorded what clients se
 with a checker that shares no code with Reckon or its [fault harness](fault-harness.md). **In 11 records, with 124 faults and 780 published runs, Reckon broke no promise.**
 Four of them, with 45 faults and 324 runs, are of 0.18.0. The one find was noise in a log, and is mended. The checker raised three false alarms, which are [explained below](#false-alarms).
 
+**Two further records, on the release's own commit `353d787d`, both ended broken.** They ran in a folder and on MinIO after this page was written, and are not in its tables.
+While all workers were dead, one pass of `prepare` exited with 1 instead of waiting, and a repeated submission twice got 409. The four records above are of earlier commits with that release's number.
+
 The scripts were throwaway Python. They ran on six shared cores of a machine whose load reached 200, so the times say little.
 
 ## The method

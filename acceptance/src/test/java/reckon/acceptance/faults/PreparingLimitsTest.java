@@ -2,8 +2,8 @@ package reckon.acceptance.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.net.URI;
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -62,7 +62,8 @@ class PreparingLimitsTest {
 
     private Reckon.Result call(Outpost cluster, String command, String name, String sql, Object... options) {
         Path pipeline = Uncheck.get(() -> Files.writeString(folder.resolve(name + ".sql"), sql));
-        return cluster.call(RunningCluster.join(List.of(command, pipeline, "--input", cluster.input, "--json"), options));
+        return cluster.call(
+                RunningCluster.join(List.of(command, pipeline, "--input", cluster.input, "--json"), options));
     }
 
     private Reckon.Result prepare(Outpost cluster, String sql, Object... options) {
@@ -78,14 +79,18 @@ class PreparingLimitsTest {
     }
 
     private static boolean endsWithin(long seconds, CompletableFuture<?> work) {
-        return work.thenApply(_ -> true).completeOnTimeout(false, seconds, TimeUnit.SECONDS).join();
+        return work.thenApply(_ -> true)
+                .completeOnTimeout(false, seconds, TimeUnit.SECONDS)
+                .join();
     }
 
     @Test
     void oneNightOfTwoProjectsHasTwoRowsOfMetrics() throws Exception {
         deliver();
-        try (Outpost cluster = cluster(); HttpClient http = HttpClient.newHttpClient()) {
-            cluster.call("project", "create", "acme", "--input-root", cluster.input).expect(0);
+        try (Outpost cluster = cluster();
+                HttpClient http = HttpClient.newHttpClient()) {
+            cluster.call("project", "create", "acme", "--input-root", cluster.input)
+                    .expect(0);
             prepare(cluster, NIGHT, "--project", "acme").expect(0);
             prepare(cluster, NIGHT).expect(0);
 
@@ -110,7 +115,8 @@ class PreparingLimitsTest {
             cluster.workers().getFirst().setOption("--memory", "400m");
             cluster.restart(cluster.workers().getFirst());
 
-            JsonNode pass = cluster.client().post("/v1/prepare", Map.of("sql", NIGHT, "input", cluster.input.toString()));
+            JsonNode pass =
+                    cluster.client().post("/v1/prepare", Map.of("sql", NIGHT, "input", cluster.input.toString()));
 
             assertThat(pass.path("problems").toString()).as("%s", pass).contains("1.parquet", "memory");
             assertThat(pass.path("prepared_files").asInt()).isEqualTo(2);
@@ -133,7 +139,9 @@ class PreparingLimitsTest {
             worker.start();
             Reckon.Result result = Wait.resultOf(pass);
 
-            assertThat(result.exitCode() == 0 || result.err().contains("No worker")).as("%s", result).isTrue();
+            assertThat(result.exitCode() == 0 || result.err().contains("No worker"))
+                    .as("%s", result)
+                    .isTrue();
             ExpectedToFail.because("only a run outlasts silent workers", () -> result.expect(0));
         }
     }
@@ -148,12 +156,21 @@ class PreparingLimitsTest {
                 cluster.submit("small", "CREATE TABLE one AS SELECT 1", Map.of());
                 trap.await(_ -> true, () -> false);
                 pass = prepareInBackground(cluster);
-                cluster.awaitStatus("the files are dealt out", status -> !status.path("prepared").isEmpty());
+                cluster.awaitStatus(
+                        "the files are dealt out",
+                        status -> !status.path("prepared").isEmpty());
                 hasEnded = endsWithin(10, pass);
             }
 
-            assertThat(Wait.resultOf(pass).expect(0).json().path("prepared_files").asInt()).isEqualTo(2);
-            ExpectedToFail.because("it gives way to any task, though a slot is free", () -> assertThat(hasEnded).isTrue());
+            assertThat(Wait.resultOf(pass)
+                            .expect(0)
+                            .json()
+                            .path("prepared_files")
+                            .asInt())
+                    .isEqualTo(2);
+            ExpectedToFail.because(
+                    "it gives way to any task, though a slot is free",
+                    () -> assertThat(hasEnded).isTrue());
         }
     }
 
@@ -171,12 +188,15 @@ class PreparingLimitsTest {
 
             int reused = reusedAfterPreparing(cluster, "tuesday", NIGHT.replace('7', '8'));
 
-            ExpectedToFail.because("the worker and the leader name it differently", () -> assertThat(reused).isEqualTo(2));
+            ExpectedToFail.because(
+                    "the worker and the leader name it differently",
+                    () -> assertThat(reused).isEqualTo(2));
         }
     }
 
     private int reusedAfterPreparing(Outpost cluster, String key, String sql) {
-        assertThat(prepare(cluster, sql).expect(0).json().path("prepared_files").asInt()).isEqualTo(2);
+        assertThat(prepare(cluster, sql).expect(0).json().path("prepared_files").asInt())
+                .isEqualTo(2);
         return run(cluster, key, sql).expect(0).json().path("reused_files").asInt();
     }
 
@@ -185,19 +205,27 @@ class PreparingLimitsTest {
         // DuckDB writes an enum as a dictionary.
         String terms = "'$t'::ENUM('$t')".replace("$t", "Terms of carriage. ".repeat(5_400));
         for (int depot = 0; depot < 4; depot++) {
-            write(depot + ".parquet", "SELECT i %% 10 AS kind, sha256(i || '-%d') AS signature, %s AS remark FROM range(%d) t(i)"
-                    .formatted(depot, depot % 2 == 0 ? terms : "'r' || i", depot % 2 == 0 ? 80_000 : 90_000));
+            write(
+                    depot + ".parquet",
+                    "SELECT i %% 10 AS kind, sha256(i || '-%d') AS signature, %s AS remark FROM range(%d) t(i)"
+                            .formatted(depot, depot % 2 == 0 ? terms : "'r' || i", depot % 2 == 0 ? 80_000 : 90_000));
         }
         String sql = "CREATE TABLE t AS SELECT count(*) FILTER (remark <> '') FROM '*.parquet' WHERE kind = 7";
         try (Outpost cluster = cluster()) {
-            assertThat(RunningCluster.table(run(cluster, "unprepared", sql, "--without", "reuse").expect(0).json(), "t"))
+            assertThat(RunningCluster.table(
+                            run(cluster, "unprepared", sql, "--without", "reuse")
+                                    .expect(0)
+                                    .json(),
+                            "t"))
                     .containsExactly("34000");
             prepare(cluster, sql).expect(0);
 
             String error = run(cluster, "night", sql).json().path("error").asString("");
 
             assertThat(error).matches("(?is)|.*out of memory.*");
-            ExpectedToFail.because("a dictionary is spelt out to join two files' rows", () -> assertThat(error).isEmpty());
+            ExpectedToFail.because(
+                    "a dictionary is spelt out to join two files' rows",
+                    () -> assertThat(error).isEmpty());
         }
     }
 
@@ -211,17 +239,28 @@ class PreparingLimitsTest {
                 CREATE TABLE lines AS FROM '*.parquet' WHERE kind = 0
                 QUALIFY row_number() OVER (PARTITION BY shipment ORDER BY revision DESC) = 1""";
         Path disk = Files.createDirectory(folder.resolve("disk"));
-        try (Outpost cluster = new Outpost(folder, disk.resolve("warehouse"), Outpost.withDisk(disk, "40m"), Map.of())) {
+        try (Outpost cluster =
+                new Outpost(folder, disk.resolve("warehouse"), Outpost.withDisk(disk, "40m"), Map.of())) {
             cluster.status();
             cluster.startWorker("w0", Outpost.withMountsOf(cluster.coordinator), Map.of());
             run(cluster, "unprepared", sql, "--without", "reuse").expect(0);
             cluster.call("retire", "unprepared").expect(0);
+            Wait.until(
+                    "its files are gone",
+                    () -> Shell.run(
+                                    Outpost.withMountsOf(cluster.coordinator),
+                                    "sh",
+                                    "-c",
+                                    "find \"$0\" -name '*.parquet' 2>/dev/null || true",
+                                    disk.toString())
+                            .isBlank());
             prepare(cluster, sql);
 
             String error = run(cluster, "night", sql).json().path("error").asString("");
 
             assertThat(error).matches("(?is)|.*(no space left|disk.*full).*");
-            ExpectedToFail.because("no writer deletes stored work", () -> assertThat(error).isEmpty());
+            ExpectedToFail.because(
+                    "no writer deletes stored work", () -> assertThat(error).isEmpty());
         }
     }
 
@@ -229,20 +268,35 @@ class PreparingLimitsTest {
     @Test
     void nightsThatArePreparedTogetherKeepToTheBound() throws IOException {
         // Each night takes a quarter of the rows, by a column of its own.
-        String kinds = IntStream.range(0, 14).mapToObj(night -> ", (i + " + night + ") % 4 AS kind" + night).collect(Collectors.joining());
-        deliver(40, "SELECT hash(i, $n) AS a, hash(i, $n, 1) AS b, hash(i, $n, 2) AS c, hash(i, $n, 3) AS d" + kinds + " FROM range(300000) t(i)");
-        try (Outpost cluster = new Outpost(folder, folder.resolve("warehouse"), List.of(), Map.of("RECKON_WORK_GIB", "1"))) {
+        String kinds = IntStream.range(0, 14)
+                .mapToObj(night -> ", (i + " + night + ") % 4 AS kind" + night)
+                .collect(Collectors.joining());
+        deliver(
+                40,
+                "SELECT hash(i, $n) AS a, hash(i, $n, 1) AS b, hash(i, $n, 2) AS c, hash(i, $n, 3) AS d" + kinds
+                        + " FROM range(300000) t(i)");
+        try (Outpost cluster =
+                new Outpost(folder, folder.resolve("warehouse"), List.of(), Map.of("RECKON_WORK_GIB", "1"))) {
             cluster.startWorker("w0", List.of(), Map.of());
             cluster.awaitWorker("w0", seen -> seen.path("alive").asBoolean(false));
             List<JsonNode> passes = IntStream.range(0, 14)
-                    .mapToObj(night -> cluster.client().post("/v1/prepare", Map.of(
-                            "file", night + ".sql",
-                            "sql", "CREATE TABLE t AS SELECT a, b, c, d FROM '*.parquet' WHERE kind%d = 0".formatted(night),
-                            "input", cluster.input.toString())))
+                    .mapToObj(night -> cluster.client()
+                            .post(
+                                    "/v1/prepare",
+                                    Map.of(
+                                            "file", night + ".sql",
+                                            "sql",
+                                                    "CREATE TABLE t AS SELECT a, b, c, d FROM '*.parquet' WHERE kind%d = 0"
+                                                            .formatted(night),
+                                            "input", cluster.input.toString())))
                     .toList();
-            long storedBytes = passes.stream().mapToLong(pass -> pass.path("stored_bytes").asLong()).sum();
+            long storedBytes = passes.stream()
+                    .mapToLong(pass -> pass.path("stored_bytes").asLong())
+                    .sum();
 
-            assertThat(passes.getFirst().path("prepared_files").asInt()).as("%s", passes).isEqualTo(40);
+            assertThat(passes.getFirst().path("prepared_files").asInt())
+                    .as("%s", passes)
+                    .isEqualTo(40);
             ExpectedToFail.because(
                     "each night counts only its own rows",
                     () -> assertThat(storedBytes).isLessThanOrEqualTo(1L << 30));

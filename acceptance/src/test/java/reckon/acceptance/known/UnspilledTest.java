@@ -33,7 +33,9 @@ class UnspilledTest {
         try (RunningCluster cluster = cluster(1, "600m")) {
             cluster.writeInput("orders.parquet", "SELECT i AS id, i % 100000 AS customer FROM range(400000) t(i)");
             String sql = "CREATE TABLE t AS SELECT customer, %s AS latest FROM 'orders.parquet' GROUP BY customer";
-            JsonNode sliced = cluster.run("sliced", sql.formatted("list(id ORDER BY id DESC)[1:1000]")).expect(0).json();
+            JsonNode sliced = cluster.run("sliced", sql.formatted("list(id ORDER BY id DESC)[1:1000]"))
+                    .expect(0)
+                    .json();
 
             JsonNode top = cluster.run("top", sql.formatted("max(id, 1000)")).json();
 
@@ -48,14 +50,16 @@ class UnspilledTest {
             for (int part = 0; part < 2; part++) {
                 RunningCluster.rows("""
                         COPY (SELECT i AS id, hash(i, 5) %% 1000000 AS cents, repeat(md5(i::VARCHAR), (10 + hash(i, 7) %% 30)::INT) AS story
-                        FROM range(%1$d * 150000, (%1$d + 1) * 150000) t(i)) TO '%2$s/%1$d.parquet' (ROW_GROUP_SIZE 20000)"""
-                        .formatted(part, cluster.input()));
+                        FROM range(%1$d * 150000, (%1$d + 1) * 150000) t(i)) TO '%2$s/%1$d.parquet' (ROW_GROUP_SIZE 20000)""".formatted(part, cluster.input()));
             }
             String sql = "CREATE TABLE t AS FROM '*.parquet' %s";
-            JsonNode numbered = cluster.run("numbered", sql.formatted("QUALIFY row_number() OVER (ORDER BY cents DESC, id) <= 20000"))
-                    .expect(0).json();
+            JsonNode numbered = cluster.run(
+                            "numbered", sql.formatted("QUALIFY row_number() OVER (ORDER BY cents DESC, id) <= 20000"))
+                    .expect(0)
+                    .json();
 
-            JsonNode top = cluster.run("top", sql.formatted("ORDER BY cents DESC, id LIMIT 20000")).json();
+            JsonNode top = cluster.run("top", sql.formatted("ORDER BY cents DESC, id LIMIT 20000"))
+                    .json();
 
             assertSameRows("DuckDB's top-N cannot spill", top, numbered);
         }
@@ -79,11 +83,14 @@ class UnspilledTest {
         String sql = IntStream.range(0, 200)
                 .mapToObj(branch -> "SELECT id, id + " + branch + " AS v FROM 'orders.parquet'")
                 .collect(Collectors.joining(
-                        " UNION ALL ", "CREATE TABLE t AS FROM (", ") WHERE contains('" + "x".repeat(500_000) + "', id::VARCHAR)"));
+                        " UNION ALL ",
+                        "CREATE TABLE t AS FROM (",
+                        ") WHERE contains('" + "x".repeat(500_000) + "', id::VARCHAR)"));
         try (RunningCluster cluster = cluster(1, "290m")) {
             cluster.writeInput("orders.parquet", "SELECT range AS id FROM range(100)");
             Path log = new LocalCluster(cluster.dir()).workers().getFirst().log();
-            BooleanSupplier isOutOfHeap = () -> Uncheck.get(() -> Files.readString(log)).contains("java.lang.OutOfMemoryError");
+            BooleanSupplier isOutOfHeap =
+                    () -> Uncheck.get(() -> Files.readString(log)).contains("java.lang.OutOfMemoryError");
 
             var run = CompletableFuture.supplyAsync(() -> cluster.run("large", sql), Thread::startVirtualThread);
             Wait.until("the run or the worker's heap has ended", () -> run.isDone() || isOutOfHeap.getAsBoolean());
