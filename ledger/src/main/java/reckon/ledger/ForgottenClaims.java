@@ -20,11 +20,12 @@ final class ForgottenClaims {
                 .find(correction.replaces())
                 .filter(_ -> !correction.use().waivers().again())
                 .flatMap(replaced -> correction.use().claims().stream()
-                        .flatMap(own -> objection(published.indexes(), replaced, own).stream())
+                        .flatMap(own -> objection(published, replaced, own).stream())
                         .findFirst());
     }
 
-    private static Optional<String> objection(Indexes indexes, Run replaced, Claims own) {
+    private static Optional<String> objection(PublishedRuns published, Run replaced, Claims own) {
+        Indexes indexes = published.indexes();
         List<Run> forgotten = indexes.entriesOf(own.index()).stream()
                 .filter(entry -> entry.origin() == Indexes.Origin.FORGOTTEN)
                 .map(Indexes.Entry::run)
@@ -38,12 +39,18 @@ final class ForgottenClaims {
         }
         Set<String> earlier = Set.copyOf(indexes.amendedBefore(replaced));
         return forgotten.stream()
-                .filter(run -> earlier.contains(run.key()) && mayShareKeys(run, own))
+                .filter(run -> earlier.contains(run.key()) || correctsOneBefore(run, replaced, published))
+                .filter(run -> mayShareKeys(run, own))
                 .findFirst()
                 .map(run -> ("The claims of '%s' in the unique index %s are forgotten, so this correction may bill keys"
                                 + " that '%s' left out for them. Compare a --dry-run with that night by `reckon diff`,"
                                 + " and give --again if it adds no row that is billed already.")
                         .formatted(run.key(), own.index(), replaced.key()));
+    }
+
+    /** It has taken over the claims for which the night left keys out. */
+    private static boolean correctsOneBefore(Run run, Run night, PublishedRuns published) {
+        return Lineage.comesBefore(night, run) && Lineage.comesBefore(Lineage.placeOf(run, published), night);
     }
 
     /** A run's record keeps the ends of the keys that it declared. Rising ids soon leave those behind. */

@@ -30,7 +30,7 @@ final class LateNights {
     private final PublishedRuns runs;
     private final Lineage lineage;
 
-    /** Those that were published after a later one, and their corrections. */
+    /** Those that were published after a later one, their corrections, and the corrections that have moved a night. */
     private final Map<Series, List<Night>> late = new HashMap<>();
 
     LateNights(PublishedRuns runs, Lineage lineage) {
@@ -46,12 +46,20 @@ final class LateNights {
             Run place = Lineage.placeOf(run, runs);
             for (Night night : nightsOf(run)) {
                 Night latest = last.merge(night.series, night, (one, other) -> one.comesBefore(other) ? other : one);
-                if (place.equals(run) ? night.comesBefore(latest) : lateKeys.contains(place.key())) {
+                if (place.equals(run)
+                        ? night.comesBefore(latest)
+                        : lateKeys.contains(place.key()) || (night.comesBefore(latest) && hasMoved(night, place))) {
                     late.computeIfAbsent(night.series, _ -> new ArrayList<>()).add(night);
                     lateKeys.add(run.key());
                 }
             }
         }
+    }
+
+    /** Whether a correction is another night than the first run of its line, as after a wrong variable. */
+    private boolean hasMoved(Night correction, Run place) {
+        return nightsOf(place).stream()
+                .noneMatch(first -> first.series.equals(correction.series) && first.end.equals(correction.end));
     }
 
     boolean isEmpty() {

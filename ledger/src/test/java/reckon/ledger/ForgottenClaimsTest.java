@@ -44,6 +44,18 @@ class ForgottenClaimsTest {
     }
 
     @Test
+    void theForgottenCorrectionOfAnEarlierNightCountsToo() {
+        bill("wednesday", null, Waivers.NONE, 11, 12);
+        bill("thursday", null, Waivers.NONE, 13, 13);
+        bill("wednesday-b", "wednesday", Waivers.NONE, 11, 12);
+        List<Amendment> forgotten = List.of(new Amendment.Forgotten("wednesday-b", "ids"));
+        ledger.apply(new Command.Amend(List.of(new Amendment.Batch(1, 2, forgotten)), null));
+
+        ledger.assertRefused(commit("fix", "thursday", Waivers.NONE, 12, 13), "'wednesday-b'", "left out", "--again");
+        bill("fix-2", "thursday", Waivers.NONE, 13, 14);
+    }
+
+    @Test
     void aForgottenNightIsReplacedOnlyWithAgain() {
         ledger.assertRefused(commit("fix", "monday", Waivers.NONE, 7, 8), "cannot be compared", "--again");
         bill("fix-2", "monday", AGAIN, 1, 2);

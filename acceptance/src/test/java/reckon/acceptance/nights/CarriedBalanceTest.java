@@ -12,6 +12,7 @@ import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.local.Layout;
 import reckon.local.LocalCluster;
 import tools.jackson.databind.JsonNode;
@@ -91,6 +92,39 @@ class CarriedBalanceTest {
         assertThat(madeStale(correct("night-2-b", "night-2", 2))).containsExactly(key("night-3-b"));
         office.publish("night-3-c", NIGHT, "variables", variables(3, 100), "replaces", key("night-3-b"));
         assertThat(balanceAfter(4)).containsExactly("4,310.00");
+    }
+
+    @Test
+    void aCorrectionThatMovesANightBeforeAnotherOutdatesThatOne() {
+        List.of(1, 3).forEach(this::balanceAfter);
+        office.publish("night-2", NIGHT, "variables", variables(9, 10));
+
+        assertThat(madeStale(correct("night-2-b", "night-2", 2))).containsExactly(key("night-3"));
+        office.publish("night-3-b", NIGHT, "variables", variables(3, 100), "replaces", key("night-3"));
+        assertThat(balanceAfter(4)).containsExactly("4,310.00");
+    }
+
+    @Test
+    void aLateNightOutdatesARollUp() {
+        List.of(1, 3).forEach(this::balanceAfter);
+        office.publish("sum", ROLL_UP);
+
+        List<String> stale = madeStale(office.publish("night-2", NIGHT, "variables", variables(2, 100)));
+        assertThat(stale).contains(key("night-3"));
+        ExpectedToFail.because(
+                "only the nights of the carried table are in an order",
+                () -> assertThat(stale).contains(key("sum")));
+    }
+
+    @Test
+    void aLateNightOutdatesALaterOneWhoseFilterGivesNoOrder() {
+        String night = NIGHT.replace("WHERE night <", "WHERE abs(night) <");
+        List.of(1, 3).forEach(n -> office.publish("night-" + n, night, "variables", variables(n, 100)));
+
+        List<String> stale = madeStale(office.publish("night-2", night, "variables", variables(2, 100)));
+        ExpectedToFail.because(
+                "only a comparison of a column with a constant gives the nights an order",
+                () -> assertThat(stale).containsExactly(key("night-3")));
     }
 
     @Test

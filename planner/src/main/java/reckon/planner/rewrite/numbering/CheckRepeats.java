@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.plan.AggregateCall;
 import reckon.plan.Assignment;
@@ -71,17 +72,26 @@ public final class CheckRepeats {
         List<Rel> everywhere = new ArrayList<>();
         List<Rel> withTotals = new ArrayList<>();
         boolean isInDoubt = shown.stream().flatMap(List::stream).anyMatch(path -> path.copies() == Copies.MATCHES);
+        boolean seeksInvoices = !standsAlone && !joinsTotals(pipeline, shown, totals);
+        Set<Column> sums = origin.sums();
         for (int i = 0; i < tagged.size() && isInDoubt; i++) {
             Step step = pipeline.steps().get(i);
             boolean hasTotal = !Collections.disjoint(step.body().columns(), totals);
             List<NumberPath> counted =
                     Lists.filter(shown.get(i), path -> !standsAlone || (hasTotal && path.copies() == Copies.MATCHES));
+            // What may be lines is an invoice where it has a sum and its number stands once.
+            List<NumberPath> vouching = seeksInvoices
+                            && step.role() == Role.OUTPUT
+                            && !Collections.disjoint(step.body().columns(), sums)
+                    ? Lists.filter(tagged.get(i).paths(), path -> !path.collected() && path.copies() == Copies.LINES)
+                    : List.of();
             Rel rows = tagged.get(i).rel();
-            if (!counted.isEmpty()) {
+            if (!counted.isEmpty() || !vouching.isEmpty()) {
                 Rel.Read shared = context.new Site(step, steps).share(rows, "counted");
                 for (NumberPath path : counted) {
                     (hasTotal && path.copies() == Copies.MATCHES ? withTotals : everywhere).add(counts(shared, path));
                 }
+                vouching.forEach(path -> everywhere.add(singles(counts(shared, path))));
                 rows = shared;
             }
             steps.add(step.withBody(
@@ -98,6 +108,17 @@ public final class CheckRepeats {
                 : complaints(withTotals, "max", origin.line());
         steps.add(new Step(context.newStepName("numbers", "repeat check"), Role.CHECK, complaints, origin.line()));
         return context.withSteps(pipeline, steps);
+    }
+
+    private static boolean joinsTotals(Pipeline pipeline, List<List<NumberPath>> shown, Set<Column> totals) {
+        return IntStream.range(0, shown.size())
+                .filter(i -> shown.get(i).stream().anyMatch(path -> path.copies() == Copies.MATCHES))
+                .anyMatch(i -> !Collections.disjoint(pipeline.steps().get(i).body().columns(), totals));
+    }
+
+    private static Rel singles(Rel counts) {
+        Expr rows = counts.columns().getLast().ref();
+        return new Rel.Filter(counts, new Expr.Compare(Expr.Comparison.EQUAL, rows, Expr.bigint(1)));
     }
 
     /** A table cannot hand tags on to the steps that read it, so those read a view of its rows. */

@@ -46,15 +46,20 @@ final class NumberedRows {
         return paths.isEmpty() || !Collections.disjoint(paths, own);
     }
 
-    /** The columns that are computed from a sum which the rows had when they were numbered. */
-    Set<Column> totals() {
-        Set<Column> sums = computedFrom(pipeline.steps().stream()
+    /** The columns that are computed from any sum. */
+    Set<Column> sums() {
+        return computedFrom(pipeline.steps().stream()
                 .flatMap(step -> step.body().operators())
                 .flatMap(rel ->
                         (rel instanceof Rel.Aggregate groups ? groups.calls() : List.<AggregateCall>of()).stream())
                 .filter(call -> call.function().equals("sum"))
                 .map(AggregateCall::result)
                 .collect(Collectors.toSet()));
+    }
+
+    /** The columns that are computed from a sum which the rows had when they were numbered. */
+    Set<Column> totals() {
+        Set<Column> sums = sums();
         sums.retainAll(numbering.input().columns());
         // A number that is drawn in the order of the totals is none of them.
         sums.removeAll(List.of(numbering.series(), numbering.ordinal()));
