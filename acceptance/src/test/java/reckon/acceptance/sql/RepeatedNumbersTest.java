@@ -119,7 +119,8 @@ class RepeatedNumbersTest {
             assertThat(failure).hasMessageContaining("the number 2 of series INV");
         }
         ExpectedToFail.because(
-                "the second match is taken for a line", () -> assertThat(failure).isNotNull());
+                "the second match is taken for a line",
+                () -> assertThat(failure).isNotNull());
     }
 
     @ParameterizedTest

@@ -113,7 +113,8 @@ public final class CheckRepeats {
     private static boolean joinsTotals(Pipeline pipeline, List<List<NumberPath>> shown, Set<Column> totals) {
         return IntStream.range(0, shown.size())
                 .filter(i -> shown.get(i).stream().anyMatch(path -> path.copies() == Copies.MATCHES))
-                .anyMatch(i -> !Collections.disjoint(pipeline.steps().get(i).body().columns(), totals));
+                .anyMatch(i ->
+                        !Collections.disjoint(pipeline.steps().get(i).body().columns(), totals));
     }
 
     private static Rel singles(Rel counts) {
