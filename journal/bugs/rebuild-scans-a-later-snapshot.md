@@ -8,4 +8,4 @@
 - **Cost.** After such a restore, edited SQL must name its snapshot even if the table has not changed.
 - **Limit.** The night's metadata file is part of its input. If the table's upkeep has deleted it, the rebuild is refused as in 0.14.0, even if the snapshot lives on.
 - **Still open**, found by an independent tester (a model). A rebuild opens the metadata file that the night read, so it fails once the table has rotated that away, even if the SQL names the live snapshot. 0.14.0 refuses it too. No fix was tried.
-  `LakeTest.aNightIsNotRebuiltOnceItsMetadataFileIsRotatedAway` is expected to fail.
+  `LakeTest.aNightIsNeitherRepeatedNorRebuiltOnceItsMetadataFileIsRotatedAway` is expected to fail.

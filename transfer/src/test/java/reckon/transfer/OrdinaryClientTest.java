@@ -112,9 +112,7 @@ class OrdinaryClientTest {
                 String process = holder.rows("SELECT pg_backend_pid(), pg_advisory_lock(x'7265636b6f6e'::int8)")
                         .getFirst()
                         .getFirst();
-                waiting = CompletableFuture.supplyAsync(
-                        () -> Uncheck.apply(new PostgresTarget(CuttingProxy.urlOf(database), null, null)::take, parcel),
-                        Thread.ofPlatform()::start);
+                waiting = start(new PostgresTarget(CuttingProxy.urlOf(database), null, null), parcel);
                 database.await(
                         "SELECT count(*) = 1 FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'");
 
@@ -123,6 +121,52 @@ class OrdinaryClientTest {
             }
             waiting.join();
         }
+    }
+
+    @Test
+    void aPausedDeliveryHoldsUpNoneIntoAnotherSchema() throws IOException {
+        LocalPostgres database = LocalPostgres.newDatabase();
+        database.psql("CREATE SCHEMA north; CREATE SCHEMA south");
+        PostgresUrl url = CuttingProxy.urlOf(database);
+        CompletableFuture<Boolean> isPaused = new CompletableFuture<>();
+        CompletableFuture<Boolean> mayGoOn = new CompletableFuture<>();
+        CompletableFuture<Boolean> hasWaited = new CompletableFuture<>();
+        Progress pausing = (_, step) -> {
+            if (step.equals("committing")) {
+                isPaused.complete(true);
+                mayGoOn.join();
+            }
+        };
+        Progress watching = (_, step) -> {
+            if (step.startsWith("waiting")) {
+                hasWaited.complete(true);
+            }
+        };
+        try (Parcel north = new Parcel(Runs.after(folder, null, "n", 1, "t"), List.of(), S3Store::shared, pausing);
+                Parcel south =
+                        new Parcel(Runs.after(folder, null, "s", 2, "t"), List.of(), S3Store::shared, watching)) {
+            CompletableFuture<?> first = start(new PostgresTarget(url, "north", null), north);
+            CompletableFuture.anyOf(first, isPaused).join();
+            CompletableFuture<?> second = start(new PostgresTarget(url, "south", null), south);
+            try {
+                CompletableFuture.anyOf(second, hasWaited).join();
+            } finally {
+                mayGoOn.complete(true);
+            }
+            CompletableFuture.allOf(first, second).join();
+        }
+
+        assertThat(isPaused).isDone();
+        assertThat(database.psql("SELECT count(*) FROM north.t; SELECT count(*) FROM south.t"))
+                .containsExactly("1", "2");
+        assertThatThrownBy(
+                        () -> assertThat(hasWaited).isNotDone(),
+                        "A known issue no longer shows. Unmark its test, and take it off that page: a paused delivery")
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private static CompletableFuture<?> start(PostgresTarget target, Parcel parcel) {
+        return CompletableFuture.supplyAsync(() -> Uncheck.apply(target::take, parcel), Thread.ofPlatform()::start);
     }
 
     @Test

@@ -88,7 +88,7 @@ abstract class IndexCases {
     }
 
     @Test
-    void aNightIsNotRebuiltOnceItsMetadataFileIsRotatedAway() throws IOException {
+    void aNightIsNeitherRepeatedNorRebuiltOnceItsMetadataFileIsRotatedAway() throws IOException {
         spark("levies", """
                 CREATE TABLE @ TBLPROPERTIES ('write.metadata.delete-after-commit.enabled' = 'true',
                 'write.metadata.previous-versions-max' = '1') AS SELECT * FROM range(1, 4, 1, 1)""");
@@ -96,6 +96,10 @@ abstract class IndexCases {
                 "CREATE TABLE levies AS FROM iceberg_scan('db/levies'); CREATE UNIQUE INDEX billed_levies ON levies (id)";
         LAKE.folder.run("levies-1", sql, LAKE.tables()).expect(0);
         spark("levies", "INSERT INTO @ VALUES (4); INSERT INTO @ VALUES (5)");
+        Reckon.Result repeated = LAKE.folder.run("levies-1", sql, LAKE.tables());
+        LAKE.folder.call("output", "levies-1").expect(0);
+        ExpectedToFail.because("a repeat opens the metadata file that the night read", () -> repeated.expect(0));
+
         LAKE.folder.call("index", "forget", "billed_levies", "--all").expect(0);
 
         Path file = Files.writeString(LAKE.scratch.resolve("levies.sql"), sql);

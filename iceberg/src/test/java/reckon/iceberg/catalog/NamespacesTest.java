@@ -1,5 +1,6 @@
 package reckon.iceberg.catalog;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -224,6 +225,47 @@ class NamespacesTest {
 
         assertThat(copies()).hasSize(1);
         assertThat(servedKeys()).containsExactly("night-2 1 2");
+    }
+
+    /** {@code iceberg_scan} opens that file, as the REST specification allows. */
+    @Test
+    void theMetadataLocationHoldsTheTablesMetadata() throws IOException {
+        long current = publish("night-1", "1 AS v").currentSnapshot().snapshotId();
+        String location = Json.TEXT
+                .valueToTree(answer(namespaces, "billing").body())
+                .required("metadata-location")
+                .asString();
+        String stored = Files.readString(Path.of(URI.create(location)), ISO_8859_1);
+
+        expectToFail(
+                "the location is that of a manifest list",
+                () -> assertThat(stored).contains("\"current-snapshot-id\"", Long.toString(current)));
+    }
+
+    @Test
+    void aCopyThatIsDamagedIsMadeAgain() throws IOException {
+        publish("night-1", "1 AS v");
+        Path copy = copies().getFirst().toPath();
+        byte[] sound = Files.readAllBytes(copy);
+        byte[] damaged = sound.clone();
+        damaged[damaged.length / 8] ^= 1;
+        Files.write(copy, damaged);
+
+        assertThat(namespaces.refresh().getFirst().problem()).isNull();
+        expectToFail(
+                "nothing checks the bytes of a copy", () -> assertThat(copy).hasBinaryContent(sound));
+
+        Files.delete(copy);
+        namespaces.refresh();
+        assertThat(copy).hasBinaryContent(sound);
+    }
+
+    private static void expectToFail(String bug, Runnable promise) {
+        assertThatThrownBy(
+                        promise::run,
+                        "A known issue no longer shows. Unmark its test, and take it off that page: %s",
+                        bug)
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test
