@@ -27,8 +27,10 @@ record ContinuedSeries(Book book) {
 
     /** @param after the number before the first that a run has drawn */
     private record Start(long after, long atMillis) {
+        /** A restore without a backup leaves two that have no runs, of which the further is then taken for the later. */
         boolean continues(Start other) {
-            return atMillis > other.atMillis && after > 0 && after >= other.after;
+            boolean isLater = atMillis == other.atMillis ? other.after > 0 : atMillis > other.atMillis;
+            return isLater && after > 0 && after >= other.after;
         }
 
         Start earliest(Start other) {

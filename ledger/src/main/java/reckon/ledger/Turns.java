@@ -129,7 +129,14 @@ final class Turns {
     }
 
     /** A discarded commit's turn is given out again, so no run may go on as one that has seen it. */
-    void requeueBeside(Run discarded) {
+    void takeBackTurnOf(Run discarded) {
+        long last = book.publishedBeside(discarded).lastTurn();
+        for (Run run : Lists.filter(book.undecided(), discarded::isBeside)) {
+            Long known = run.terms().knownTurn();
+            if (known != null && known > last) {
+                book.put(run.with(run.terms().knowing(last)));
+            }
+        }
         book.undecided().stream()
                 .filter(run -> run.state() == State.RUNNING && !run.isTrial() && !run.buildsClaims())
                 .filter(discarded::isBeside)

@@ -88,9 +88,9 @@ final class Unpublished {
                                     + " with empty folders, and recover those. That loses no published run.")
                             .formatted(run.key()));
         }
-        new Turns(book).requeueBeside(run);
-        return new Reply.Changed(
-                book.fail(run, Run.Result.failure(error, run.result().summary())));
+        Run failed = book.fail(run, Run.Result.failure(error, run.result().summary()));
+        new Turns(book).takeBackTurnOf(failed);
+        return new Reply.Changed(failed);
     }
 
     private Publication publicationOf(Run run) {

@@ -239,6 +239,24 @@ class ProjectRulesTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"'', a/", "a/, ''"})
+    void ofTwoSeriesWhoseRunsAreAllLostOnlyTheFurtherDraws(String behind, String further) {
+        apply(new Command.AdvanceSeries(behind + "INV", 3));
+        apply(new Command.AdvanceSeries(further + "INV", 5));
+
+        assertThat(draw(behind + "wed", behind + "INV", 2)).contains("series advance " + behind + "INV 5\n");
+        assertThat(draw(further + "wed", further + "INV", 2)).isEqualTo("6 to 7");
+    }
+
+    @Test
+    void aSeriesFromZeroIsNotContinuedByOneThatHasNoRunEither() {
+        apply(new Command.StartSeries("INV", 1000));
+        apply(new Command.StartSeries("a/INV", 0));
+
+        assertThat(draw("a/mon", "a/INV", 2)).isEqualTo("1 to 2");
+    }
+
     @Test
     void aKeyWhoseProjectIsLostDoesNotRunOutside() {
         apply(new Command.AdvanceSeries("lost/INV", 6));

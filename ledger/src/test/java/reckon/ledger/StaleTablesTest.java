@@ -227,6 +227,23 @@ class StaleTablesTest {
     }
 
     @Test
+    void allowStaleCoversNoCorrectionThatGetsADiscardedTurn() {
+        nights(3);
+        for (String key : List.of("x", "y")) {
+            ledger.admit(key, profile(null, Waivers.NONE, key, "none/none/*.parquet"));
+            ledger.commit(key);
+        }
+        ledger.admit("night-2-b", night("night-2"));
+        ledger.admit("sum", profile(null, ALLOW_STALE, "sum", BALANCES));
+        List.of("y", "x")
+                .forEach(key -> ledger.apply(new Command.Discard(ledger.run(key).id(), false)));
+        ledger.publish("night-2-b");
+        ledger.replan("sum");
+
+        assertThat(ledger.run("sum").result().error()).contains("does not cover", "'night-3'");
+    }
+
+    @Test
     void rollUpThatNightsReadGoesStaleWithTheirCorrectionsButNotByItself() {
         String sums = "sum*/sum/*.parquet";
         ledger.publish("night-1", profile(null, Waivers.NONE, "balance", sums));
