@@ -130,7 +130,7 @@ abstract class PinnedSnapshotCases {
                         "'db/managed', version = 1",
                         "has no option version",
                         "'raw.other', catalog = 'lake'",
-                        "HTTP 404",
+                        "has no table raw.other",
                         "'raw.depots.events', catalog = 'pond'",
                         "RECKON_CATALOG_POND_URI")
                 .forEach((arguments, cause) -> assertThat(LAKE.folder

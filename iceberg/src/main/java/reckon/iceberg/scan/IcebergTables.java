@@ -70,10 +70,7 @@ public final class IcebergTables implements Tables {
                                 key,
                                 () -> catalog == null
                                         ? currentIn(name, store)
-                                        : Locations.under(
-                                                store.root(),
-                                                RemoteCatalog.named(catalog, System.getenv())
-                                                        .metadataOf(name))));
+                                        : RemoteCatalog.named(catalog, System.getenv()).metadataOf(name, store.root())));
         return TableSnapshot.read(store, key, file, options.get(SNAPSHOT));
     }
 

@@ -27,6 +27,10 @@ public record Locations(String root, String written, String found) {
     }
 
     static String under(String root, String location) {
+        return ifUnder(root, location).orElseThrow(() -> outside(root, location));
+    }
+
+    static Optional<String> ifUnder(String root, String location) {
         Mounts mounts = Mounts.of(root);
         String address = plain(location);
         for (String name : mounts.names()) {
@@ -35,12 +39,12 @@ public record Locations(String root, String written, String found) {
                 if (address.startsWith(prefix)) {
                     String path = Mounts.pathOf(name, address.substring(prefix.length()));
                     if (staysInside(path) && mounts.nameOf(path).equals(name)) {
-                        return path;
+                        return Optional.of(path);
                     }
                 }
             }
         }
-        throw outside(root, location);
+        return Optional.empty();
     }
 
     /** An input may be a link to the folder that its tables name. */

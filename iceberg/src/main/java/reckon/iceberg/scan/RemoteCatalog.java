@@ -19,6 +19,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import reckon.plan.Json;
+import reckon.plan.Mounts;
 import reckon.plan.ReckonException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -54,8 +55,11 @@ final class RemoteCatalog {
         return catalog;
     }
 
-    /** The address of the table's current metadata file. */
-    String metadataOf(String table) {
+    /**
+     * The path of the table's current metadata file under the run's input. The catalog is asked with the coordinators' token,
+     * so the run is told no more of a table elsewhere than of one that does not exist.
+     */
+    String metadataOf(String table, String root) {
         int dot = table.lastIndexOf('.');
         if (dot < 1) {
             throw new ReckonException(
@@ -63,16 +67,22 @@ final class RemoteCatalog {
         }
         try (HttpClient client = HttpClient.newHttpClient()) {
             JsonNode config =
-                    get(client, uri, "config" + (warehouse.isEmpty() ? "" : "?warehouse=" + encode(warehouse)));
+                    bodyOf(get(client, uri, "config" + (warehouse.isEmpty() ? "" : "?warehouse=" + encode(warehouse))));
             String prefix = setting(config, "prefix", "");
             String path = "%snamespaces/%s/tables/%s?snapshots=refs"
                     .formatted(
                             prefix.isEmpty() ? "" : prefix + "/",
                             encode(table.substring(0, dot)).replace(".", setting(config, "namespace-separator", "%1F")),
                             encode(table.substring(dot + 1)));
-            JsonNode loaded = get(client, uriFrom(config), path);
+            HttpResponse<String> answer = get(client, uriFrom(config), path);
+            if (answer.statusCode() == 404) {
+                throw noSuch(table, root);
+            }
+            JsonNode loaded = bodyOf(answer);
+            String file = Locations.ifUnder(root, loaded.required("metadata-location").asString())
+                    .orElseThrow(() -> noSuch(table, root));
             requireUnrestricted(table, loaded, config);
-            return loaded.required("metadata-location").asString();
+            return file;
         } catch (JacksonException e) {
             throw new ReckonException(
                     DATA, "The catalog '%s' does not answer as an Iceberg REST catalog does.".formatted(name), e);
@@ -82,6 +92,13 @@ final class RemoteCatalog {
             Thread.currentThread().interrupt();
             throw new ReckonException(TRANSIENT, "Interrupted while asking the catalog '" + name + "'.", e);
         }
+    }
+
+    private ReckonException noSuch(String table, String root) {
+        return new ReckonException(
+                USAGE,
+                "The catalog '%s' has no table %s under the run's input, %s. Check its name, or give an --input that holds all of the table."
+                        .formatted(name, table, Mounts.of(root)));
     }
 
     private static String setting(JsonNode config, String key, String absent) {
@@ -126,19 +143,22 @@ final class RemoteCatalog {
                         .formatted(table, name, demand));
     }
 
-    private JsonNode get(HttpClient client, String base, String path) throws IOException, InterruptedException {
+    private HttpResponse<String> get(HttpClient client, String base, String path) throws IOException, InterruptedException {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(base + "/v1/" + path));
         if (!token.isEmpty()) {
             request.header("Authorization", "Bearer " + token);
         }
-        HttpResponse<String> response = exchange(client, request.build());
+        return exchange(client, request.build());
+    }
+
+    private JsonNode bodyOf(HttpResponse<String> response) {
         int status = response.statusCode();
         if (status != 200) {
             String body = response.body()
                     .substring(0, Math.min(QUOTED_CHARACTERS, response.body().length()));
             throw new ReckonException(
                     status == 404 ? USAGE : status >= 500 || status == 429 ? TRANSIENT : DATA,
-                    "The catalog '%s' answers %s with HTTP %d: %s".formatted(name, path, status, body));
+                    "The catalog '%s' answers %s with HTTP %d: %s".formatted(name, response.uri().getRawPath(), status, body));
         }
         return Json.TEXT.readTree(response.body());
     }

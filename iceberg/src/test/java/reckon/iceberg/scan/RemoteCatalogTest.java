@@ -3,6 +3,7 @@ package reckon.iceberg.scan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -19,10 +20,14 @@ class RemoteCatalogTest {
 
     /** Asks a catalog that answers {@code path} with these further members. HERE stands for its address. */
     private static String ask(String config, String path, String members) throws IOException {
+        return ask(config, path, members, "s3://lake/raw");
+    }
+
+    private static String ask(String config, String path, String members, String input) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         String uri = "http://localhost:" + server.getAddress().getPort();
         Map<String, String> answers = Map.of(
-                "/v1/config", config.replace("HERE", uri), path, "{" + members + ", 'metadata-location': 'v2.json'}");
+                "/v1/config", config.replace("HERE", uri), path, "{" + members + ", 'metadata-location': 's3://lake/raw/v2.json'}");
         server.createContext("/", exchange -> {
             String answer = answers.get(exchange.getRequestURI().getRawPath());
             exchange.sendResponseHeaders(answer == null ? 404 : 200, 0);
@@ -33,7 +38,7 @@ class RemoteCatalogTest {
         server.start();
         try {
             return RemoteCatalog.named("lake", Map.of("RECKON_CATALOG_LAKE_URI", uri))
-                    .metadataOf("raw.north.events");
+                    .metadataOf("raw.north.events", input);
         } finally {
             server.stop(0);
         }
@@ -74,6 +79,18 @@ class RemoteCatalogTest {
         assertThat(ask(config, TABLE, members)).isEqualTo("v2.json");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            'config': {}
+            'read-restrictions': {'required-row-filter': false}
+            """)
+    void aTableOutsideTheInputLooksLikeOneThatDoesNotExist(String members) {
+        Throwable absent = catchThrowable(() -> ask("{}", "/other", members, "s3://lake/acme"));
+
+        assertThat(absent).hasMessageContaining("has no table raw.north.events");
+        assertThatThrownBy(() -> ask("{}", TABLE, members, "s3://lake/acme")).hasMessage(absent.getMessage());
+    }
+
     @Test
     @Timeout(120)
     void anAnswerThatStopsHalfwayIsGivenUp() throws IOException {
@@ -90,7 +107,7 @@ class RemoteCatalogTest {
                     Map.of(
                             "RECKON_CATALOG_LAKE_URI",
                             "http://localhost:" + server.getAddress().getPort()));
-            assertThatThrownBy(() -> catalog.metadataOf("raw.events")).hasMessageContaining("gave no whole answer");
+            assertThatThrownBy(() -> catalog.metadataOf("raw.events", "s3://lake")).hasMessageContaining("gave no whole answer");
         } finally {
             server.stop(0);
         }
