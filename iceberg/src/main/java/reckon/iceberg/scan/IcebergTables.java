@@ -70,7 +70,8 @@ public final class IcebergTables implements Tables {
                                 key,
                                 () -> catalog == null
                                         ? currentIn(name, store)
-                                        : RemoteCatalog.named(catalog, System.getenv()).metadataOf(name, store.root())));
+                                        : RemoteCatalog.named(catalog, System.getenv())
+                                                .metadataOf(name, store.root())));
         return TableSnapshot.read(store, key, file, options.get(SNAPSHOT));
     }
 

@@ -79,7 +79,8 @@ final class RemoteCatalog {
                 throw noSuch(table, root);
             }
             JsonNode loaded = bodyOf(answer);
-            String file = Locations.ifUnder(root, loaded.required("metadata-location").asString())
+            String file = Locations.ifUnder(
+                            root, loaded.required("metadata-location").asString())
                     .orElseThrow(() -> noSuch(table, root));
             requireUnrestricted(table, loaded, config);
             return file;
@@ -143,7 +144,8 @@ final class RemoteCatalog {
                         .formatted(table, name, demand));
     }
 
-    private HttpResponse<String> get(HttpClient client, String base, String path) throws IOException, InterruptedException {
+    private HttpResponse<String> get(HttpClient client, String base, String path)
+            throws IOException, InterruptedException {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(base + "/v1/" + path));
         if (!token.isEmpty()) {
             request.header("Authorization", "Bearer " + token);
@@ -158,7 +160,8 @@ final class RemoteCatalog {
                     .substring(0, Math.min(QUOTED_CHARACTERS, response.body().length()));
             throw new ReckonException(
                     status == 404 ? USAGE : status >= 500 || status == 429 ? TRANSIENT : DATA,
-                    "The catalog '%s' answers %s with HTTP %d: %s".formatted(name, response.uri().getRawPath(), status, body));
+                    "The catalog '%s' answers %s with HTTP %d: %s"
+                            .formatted(name, response.uri().getRawPath(), status, body));
         }
         return Json.TEXT.readTree(response.body());
     }

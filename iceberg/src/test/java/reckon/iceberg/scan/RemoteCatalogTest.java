@@ -27,7 +27,10 @@ class RemoteCatalogTest {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         String uri = "http://localhost:" + server.getAddress().getPort();
         Map<String, String> answers = Map.of(
-                "/v1/config", config.replace("HERE", uri), path, "{" + members + ", 'metadata-location': 's3://lake/raw/v2.json'}");
+                "/v1/config",
+                config.replace("HERE", uri),
+                path,
+                "{" + members + ", 'metadata-location': 's3://lake/raw/v2.json'}");
         server.createContext("/", exchange -> {
             String answer = answers.get(exchange.getRequestURI().getRawPath());
             exchange.sendResponseHeaders(answer == null ? 404 : 200, 0);
@@ -107,7 +110,8 @@ class RemoteCatalogTest {
                     Map.of(
                             "RECKON_CATALOG_LAKE_URI",
                             "http://localhost:" + server.getAddress().getPort()));
-            assertThatThrownBy(() -> catalog.metadataOf("raw.events", "s3://lake")).hasMessageContaining("gave no whole answer");
+            assertThatThrownBy(() -> catalog.metadataOf("raw.events", "s3://lake"))
+                    .hasMessageContaining("gave no whole answer");
         } finally {
             server.stop(0);
         }
