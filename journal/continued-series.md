@@ -18,7 +18,7 @@ The manual moves a pipeline into a project with `series start acme/INV LAST`. Th
 ## The rule
 
 Two series of one name, one in a project and one outside, continue each other if the later one began above 0, and at or beyond the beginning of the earlier one.
-A series begins before the lowest number that a run drew from it. Without a run it begins where it stands, and counts as the later.
+A series begins before the lowest number that a run drew from it. Without a run it begins where it stands, and counts as the later. [Of two such above 0](bugs/numbers-repeated-after-a-move-without-a-backup.md), the further is the later.
 A run may draw from one of them only if the other is not further. It is judged at admission, at its turn and at its commit, so of two runs at equal ends the first to commit wins.
 
 A first draft asked that the later one begin exactly where the earlier one stood. That misses a `LAST` which is a night too old, and a night that still runs outside between
