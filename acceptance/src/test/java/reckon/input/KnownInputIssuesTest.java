@@ -74,6 +74,38 @@ class KnownInputIssuesTest {
     }
 
     @Test
+    void aTotalThatCreditsNearlyCancelIsNoRecord() throws IOException {
+        String file = "who,kg/a,100/b,%d/c,5/Total,%d/" + "d,7/".repeat(20);
+        write("a.csv", file.formatted(99, 204));
+        assertThatThrownBy(() -> rows("a.csv")).hasMessageContaining("is the total");
+        write("b.csv", file.formatted(-99, 6));
+        ExpectedToFail.because(
+                "a line that is small beside those above it is not tested",
+                () -> assertThatThrownBy(() -> rows("b.csv")).hasMessageContaining("is the total"));
+    }
+
+    @Test
+    void aTotalWithALateLabelIsNoRecord() throws IOException {
+        String file = "depot,who,kg/@,a,10/@,b,20/@,c,35/@,Total,65/" + "@,d,7/".repeat(20);
+        write("a.csv", file.replace("@", "Kiel"));
+        assertThatThrownBy(() -> rows("a.csv")).hasMessageContaining("is the total");
+        write("b.csv", file.replace("@", "Northern Distribution Centre at the Port of Kiel"));
+        ExpectedToFail.because(
+                "only a line's first 48 bytes are searched for a label",
+                () -> assertThatThrownBy(() -> rows("b.csv")).hasMessageContaining("is the total"));
+    }
+
+    @Test
+    void fractionsThatAreNeverFilledWithZerosAreRead() throws IOException {
+        write("a.csv", "id,price/1,9.5/" + "2,9.99/".repeat(200_000));
+        assertThat(rows("a.csv")).isEqualTo(200_001);
+        write("b.csv", "id,price/" + "2,9.99/".repeat(200_000) + "1,9.5/");
+        ExpectedToFail.because(
+                "a sample of one length is taken to be filled to it",
+                () -> assertThatCode(() -> rows("b.csv")).doesNotThrowAnyException());
+    }
+
+    @Test
     void aDateWithAShortYearIsNoReject(@TempDir Path folder) throws IOException {
         try (InProcess engine = new InProcess(folder)) {
             Files.writeString(

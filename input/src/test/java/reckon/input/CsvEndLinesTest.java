@@ -199,6 +199,19 @@ class CsvEndLinesTest extends InputFixture {
         assertFails(DATA, () -> input.scan(input.pin("a.csv"), "kg"), "is the total");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Total Oil", "Total", "Total Kiel"})
+    void aCustomerWhoseRecordsWereNoSumsMayMeetOne(String label) throws Exception {
+        String group = "a,x,1\nb,x,2\nc,x,4\n";
+        String below = "d,y,6\n".repeat(20);
+        input.write("a.csv", "who,note,kg\n" + (group + "Total Oil,,5\n").repeat(50) + group + label + ",,7\n" + below);
+        if (label.equals("Total Oil")) {
+            assertThat(input.scan(input.pin("a.csv"), "kg")).hasSize(224);
+        } else {
+            assertFails(DATA, () -> input.scan(input.pin("a.csv"), "kg"), "line 205", "is the total");
+        }
+    }
+
     @Test
     void linesThatAreTooManyToCheckAreRefused() throws Exception {
         input.write(

@@ -1,14 +1,24 @@
 package reckon.input.csv;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.lines.TextBuffer;
 import reckon.input.lines.TextFile;
 
 /** Sums of a file's first records. It reads on only as far as a question needs, and no record twice. */
 final class RecordsAbove implements AutoCloseable {
+    /** A label such as Total Oil is a name once so many of its lines were no sums. Some later one will be, by chance. */
+    private static final int MISSES_OF_A_NAME = 4;
+
+    /** Any further label stays a suspect. */
+    private static final int MOST_NAMES = 10_000;
+
+    private final Map<String, Integer> misses = new HashMap<>();
     private final CsvDialect dialect;
     private final TextFile.Text text;
     private final Records records;
@@ -58,21 +68,36 @@ final class RecordsAbove implements AutoCloseable {
 
     private void add(List<String> fields) {
         first = first == null ? fields : first;
+        double[] numbers = fields.stream().mapToDouble(field -> TotalsLine.number(field, dialect)).toArray();
+        int[] labels = IntStream.range(0, sums.length).filter(at -> TotalsLine.isLabel(fields.get(at))).toArray();
+        for (int label : labels) {
+            String name = fields.get(label);
+            if ((misses.size() < MOST_NAMES || misses.containsKey(name)) && isNoSum(label, numbers) && !TotalsLine.isBareLabel(name)) {
+                misses.merge(name, 1, Integer::sum);
+            }
+        }
         for (int at = 0; at < sums.length; at++) {
-            double number = TotalsLine.number(fields.get(at), dialect);
-            if (Math.abs(number) > 0) {
-                turnovers[at] += Math.abs(number);
-                sums[at] += number;
+            if (Math.abs(numbers[at]) > 0) {
+                turnovers[at] += Math.abs(numbers[at]);
+                sums[at] += numbers[at];
                 addends[at]++;
             }
             varies[at] |= !fields.get(at).equals(first.get(at));
         }
-        for (int at = 0; at < sums.length; at++) {
-            if (TotalsLine.isLabel(fields.get(at))) {
-                sumsAtLabel[at] = sums.clone();
-                addendsAtLabel[at] = addends.clone();
-            }
+        for (int label : labels) {
+            sumsAtLabel[label] = sums.clone();
+            addendsAtLabel[label] = addends.clone();
         }
+    }
+
+    private boolean isNoSum(int label, double[] numbers) {
+        return Arrays.stream(numbers).anyMatch(number -> Math.abs(number) > 0)
+                && IntStream.range(0, sums.length)
+                .noneMatch(at -> addendsOfGroup(label, at) > 0 && TotalsLine.isNearLabelled(sumOfGroup(label, at), numbers[at]));
+    }
+
+    boolean showToBeAName(String label) {
+        return misses.getOrDefault(label, 0) >= MISSES_OF_A_NAME;
     }
 
     double turnover(int at) {

@@ -2,6 +2,7 @@ package reckon.input.csv;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -19,6 +20,10 @@ public final class TotalsLine {
 
     private static final Pattern BARE_LABEL = Pattern.compile("(?iu)\\W*(all|" + WORD + ")\\W*");
     private static final Pattern LABEL = Pattern.compile("(?iu)all|(?=.{0,80}$)(.*\\P{L})?" + WORD + "([ :(_].*|\\W*)");
+
+    /** Each label in ASCII has one of these. Looking for them is many times as fast as the pattern. */
+    private static final List<String> STEMS = List.of("all", "tota", "sum", "somme", "gesamt", "ergeb", "razem", "celk");
+
     private static final Pattern DECIMAL_COMMA = Pattern.compile(",(\\d\\d?|\\d{4,})\\b");
     private static final Pattern COMMA_EXTRAS = Pattern.compile("[.'\\h\\p{Sc}]");
     private static final Pattern POINT_EXTRAS = Pattern.compile("[,'\\h\\p{Sc}]");
@@ -56,7 +61,7 @@ public final class TotalsLine {
         this.dialect = dialect;
         numbers = fields.stream().mapToDouble(text -> number(text, dialect)).toArray();
         label = positions()
-                .filter(at -> LABEL.matcher(fields.get(at)).matches())
+                .filter(at -> isLabel(fields.get(at)))
                 .findFirst()
                 .orElse(-1);
 
@@ -65,7 +70,30 @@ public final class TotalsLine {
     }
 
     static boolean isLabel(String text) {
-        return LABEL.matcher(text).matches();
+        return mayBeLabel(text) && LABEL.matcher(text).matches();
+    }
+
+    private static boolean mayBeLabel(String text) {
+        for (int at = 0; at < text.length(); at++) {
+            if (text.charAt(at) > Byte.MAX_VALUE) {
+                return true;
+            }
+        }
+        String lower = text.toLowerCase(Locale.ROOT);
+        for (String stem : STEMS) {
+            if (lower.contains(stem)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    static boolean isBareLabel(String text) {
+        return BARE_LABEL.matcher(text).matches();
+    }
+
+    static boolean isNearLabelled(double sum, double total) {
+        return Math.abs(sum - total) <= Math.abs(total) * ROUNDING;
     }
 
     /** Whether it has numbers, and a label or else only gaps. */
@@ -90,6 +118,7 @@ public final class TotalsLine {
                 () -> Arrays.stream(amounts).allMatch(at -> above.turnover(at) >= MAX_TURNOVER * Math.abs(numbers[at]));
         BooleanSupplier mayEndGroup = () -> label >= 0
                 && fields.contains("")
+                && !above.showToBeAName(fields.get(label))
                 && positions()
                         .filter(at -> at != label && (at < amounts[0] || !isNumber(at)))
                         .noneMatch(at -> !fields.get(at).isEmpty() && above.haveOtherThan(at, fields.get(at)));
@@ -122,7 +151,7 @@ public final class TotalsLine {
             while (buffer.offset < stretch.end() && records.advance(Records.WINDOW_FIELDS)) {
                 for (int row = 0; row < records.rows() && records.offsetOf(row) < stretch.end(); row++) {
                     List<String> other = EndLines.fieldsOf(records, row, fields.size());
-                    if (LABEL.matcher(other.get(Math.max(0, label))).matches()) {
+                    if (isLabel(other.get(Math.max(0, label)))) {
                         part = new Sums();
                         if (records.offsetOf(row) >= stretch.start()) {
                             named.add(other);
@@ -197,7 +226,7 @@ public final class TotalsLine {
     }
 
     private boolean isNear(double sum, double total) {
-        return Math.abs(sum - total) <= Math.abs(total) * (label < 0 ? ROUNDING_WITHOUT_LABEL : ROUNDING);
+        return label < 0 ? Math.abs(sum - total) <= Math.abs(total) * ROUNDING_WITHOUT_LABEL : isNearLabelled(sum, total);
     }
 
     private final class Sums {
@@ -259,7 +288,7 @@ public final class TotalsLine {
             boolean gap = positions().anyMatch(at -> fields.get(at).isEmpty() && (at == 0 || !hasGaps[at]));
             boolean bare = ofWholeTable
                     && label >= 0
-                    && BARE_LABEL.matcher(fields.get(label)).matches();
+                    && isBareLabel(fields.get(label));
             if (bare
                     && label == 0
                     && gap
@@ -296,6 +325,17 @@ public final class TotalsLine {
 
     /** In any usual spelling, since a pipeline may read amounts as text and convert them itself. */
     static double number(String text, CsvDialect dialect) {
+        boolean onlyDigits = true;
+        for (int at = 0; at < text.length(); at++) {
+            char next = text.charAt(at);
+            if (Character.isLetter(next) && next != 'e' && next != 'E') {
+                return Double.NaN;
+            }
+            onlyDigits &= next >= '0' && next <= '9';
+        }
+        if (onlyDigits) {
+            return text.isEmpty() ? Double.NaN : Double.parseDouble(text);
+        }
         boolean comma = dialect.columns().getFirst().spelling().point() == ','
                 || DECIMAL_COMMA.matcher(text).find();
         String plain = (comma ? COMMA_EXTRAS : POINT_EXTRAS)
