@@ -27,6 +27,7 @@ Refusing at those budgets would have refused every file with five shipments of `
 But a test already ended as soon as the lines above had ten times the suspect's amounts. `RecordsAbove` now keeps those running sums for all suspects of a scan, and reads on only as far as one needs.
 An ordinary record is cleared by a file's first dozen lines. A suspect that is not cleared adds a tenth to the sums itself, so few can follow one another.
 A label beside a gap, with no text of its own, may be the subtotal of a group. For it the running sums are read up to its line, and it is tested only if it is near its group's sum.
+Among thousands of records of `Total Oil`, one is such a sum by chance. So a label with more words is [a name](bugs/customer-taken-for-a-total.md) once four of its lines were no sums.
 
 | Bound | Beyond it |
 |---|---|

@@ -8,6 +8,6 @@
 
 **Fix.** The budgets are gone. [The journal](../guesses-in-text-files.md#totals) has the design.
 
-**Cost.** Every row with an empty first field, or with the start of a label such as `Somm`, is now examined as text, and no longer only the first 10,000. That was not timed. More than 500 suspects in one piece that each need a test refuse the file.
+**Cost.** Every row with an empty first field, or with the start of a label such as `Somm`, is now examined as text, and no longer only the first 10,000. [The checks](../checks-of-0.19.0-formats.md) have the times. More than 500 suspects in one piece that each need a test refuse the file.
 
 **Test.** `CsvEndLinesTest.noNumberOfLookAlikesHidesATotal` and `linesThatAreTooManyToCheckAreRefused`

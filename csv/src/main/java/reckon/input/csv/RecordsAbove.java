@@ -68,11 +68,17 @@ final class RecordsAbove implements AutoCloseable {
 
     private void add(List<String> fields) {
         first = first == null ? fields : first;
-        double[] numbers = fields.stream().mapToDouble(field -> TotalsLine.number(field, dialect)).toArray();
-        int[] labels = IntStream.range(0, sums.length).filter(at -> TotalsLine.isLabel(fields.get(at))).toArray();
+        double[] numbers = fields.stream()
+                .mapToDouble(field -> TotalsLine.number(field, dialect))
+                .toArray();
+        int[] labels = IntStream.range(0, sums.length)
+                .filter(at -> TotalsLine.isLabel(fields.get(at)))
+                .toArray();
         for (int label : labels) {
             String name = fields.get(label);
-            if ((misses.size() < MOST_NAMES || misses.containsKey(name)) && isNoSum(label, numbers) && !TotalsLine.isBareLabel(name)) {
+            if ((misses.size() < MOST_NAMES || misses.containsKey(name))
+                    && isNoSum(label, numbers)
+                    && !TotalsLine.isBareLabel(name)) {
                 misses.merge(name, 1, Integer::sum);
             }
         }
@@ -93,7 +99,8 @@ final class RecordsAbove implements AutoCloseable {
     private boolean isNoSum(int label, double[] numbers) {
         return Arrays.stream(numbers).anyMatch(number -> Math.abs(number) > 0)
                 && IntStream.range(0, sums.length)
-                .noneMatch(at -> addendsOfGroup(label, at) > 0 && TotalsLine.isNearLabelled(sumOfGroup(label, at), numbers[at]));
+                        .noneMatch(at -> addendsOfGroup(label, at) > 0
+                                && TotalsLine.isNearLabelled(sumOfGroup(label, at), numbers[at]));
     }
 
     boolean showToBeAName(String label) {

@@ -22,7 +22,8 @@ public final class TotalsLine {
     private static final Pattern LABEL = Pattern.compile("(?iu)all|(?=.{0,80}$)(.*\\P{L})?" + WORD + "([ :(_].*|\\W*)");
 
     /** Each label in ASCII has one of these. Looking for them is many times as fast as the pattern. */
-    private static final List<String> STEMS = List.of("all", "tota", "sum", "somme", "gesamt", "ergeb", "razem", "celk");
+    private static final List<String> STEMS =
+            List.of("all", "tota", "sum", "somme", "gesamt", "ergeb", "razem", "celk");
 
     private static final Pattern DECIMAL_COMMA = Pattern.compile(",(\\d\\d?|\\d{4,})\\b");
     private static final Pattern COMMA_EXTRAS = Pattern.compile("[.'\\h\\p{Sc}]");
@@ -60,10 +61,7 @@ public final class TotalsLine {
         this.fields = fields;
         this.dialect = dialect;
         numbers = fields.stream().mapToDouble(text -> number(text, dialect)).toArray();
-        label = positions()
-                .filter(at -> isLabel(fields.get(at)))
-                .findFirst()
-                .orElse(-1);
+        label = positions().filter(at -> isLabel(fields.get(at))).findFirst().orElse(-1);
 
         int[] later = positions().skip(1).filter(this::isNumber).toArray();
         amounts = later.length == 0 && label > 0 && isNumber(0) ? new int[] {0} : later;
@@ -226,7 +224,9 @@ public final class TotalsLine {
     }
 
     private boolean isNear(double sum, double total) {
-        return label < 0 ? Math.abs(sum - total) <= Math.abs(total) * ROUNDING_WITHOUT_LABEL : isNearLabelled(sum, total);
+        return label < 0
+                ? Math.abs(sum - total) <= Math.abs(total) * ROUNDING_WITHOUT_LABEL
+                : isNearLabelled(sum, total);
     }
 
     private final class Sums {
@@ -286,9 +286,7 @@ public final class TotalsLine {
         boolean areMet(boolean ofWholeTable) {
             long count = addendsOfASum();
             boolean gap = positions().anyMatch(at -> fields.get(at).isEmpty() && (at == 0 || !hasGaps[at]));
-            boolean bare = ofWholeTable
-                    && label >= 0
-                    && isBareLabel(fields.get(label));
+            boolean bare = ofWholeTable && label >= 0 && isBareLabel(fields.get(label));
             if (bare
                     && label == 0
                     && gap
