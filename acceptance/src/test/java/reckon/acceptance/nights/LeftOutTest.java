@@ -16,12 +16,14 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.known.ExpectedToFail;
 
 /** What was listed or delivered is billed, excluded by name, or refused. */
 @ExtendWith(Office.Opener.class)
 class LeftOutTest {
     private static final String IDS = "CREATE TABLE ids AS SELECT id FROM read_csv('in/**/*.csv'%s) %s;";
     private static final String ALL = IDS.formatted("", "");
+    private static final String DECLARED = ", columns = {id: 'BIGINT'}";
 
     private final Office office;
     private int runs;
@@ -65,6 +67,100 @@ class LeftOutTest {
                         .path("input_files")
                         .asInt())
                 .isEqualTo(1);
+    }
+
+    @Test
+    void aNightWithoutAFolderIsEmptyBesideOneThatAnUnderscoreHides() throws IOException {
+        write("in/day=1/a.csv", 1);
+        write("in/_logs/job.txt", 4);
+        assertThat(billed(IDS.formatted(DECLARED, "WHERE day = 2"))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SHA256SUMS", "_temporary/0/day=2/a.csv"})
+    void aDepotShowsThatItsDayHasNotComeThoughAllOfItsFoldersAreRuledOut(String sign) throws IOException {
+        write("in/depot=kiel/day=1/a.csv", 1);
+        write("in/depot=kiel/day=2/a.csv", 2);
+        write("in/depot=kiel/day=3/a.csv", 3);
+        write("in/depot=ulm/day=1/a.csv", 4);
+        write("in/depot=ulm/" + sign, 5);
+        boolean isList = sign.equals("SHA256SUMS");
+        if (isList) {
+            Files.writeString(office.input.resolve("in/depot=ulm/" + sign), sumOf(5, "day=2/a.csv"));
+        }
+        String sql = IDS.formatted(DECLARED, "WHERE day = 2");
+        for (String input : List.of(office.input.toString(), office.copyToS3())) {
+            assertThat(refusal(sql, "input", input))
+                    .contains(isList ? "in/depot=ulm/day=2/a.csv is missing" : "in/depot=ulm/_temporary has no");
+        }
+        write("in/depot=ulm/_SUCCESS", 0);
+        assertThat(office.publish("whole", IDS.formatted(DECLARED, "WHERE day = 3"))
+                        .path("input_files")
+                        .asInt())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void aLinkIntoWhatIsExcludedAsAWholeIsNotLeftOutInSilence() throws IOException {
+        write("in/kiel.csv", 1);
+        write("in/_versions/ulm-2.csv", 2);
+        Files.createSymbolicLink(office.input.resolve("in/ulm.csv"), Path.of("_versions/ulm-2.csv"));
+        assertThat(billed(ALL)).containsExactly("1", "2");
+        write("in/_versions/ulm-1.csv", 3);
+        assertThat(refusal(ALL)).contains("would skip in/_versions/ulm-1.csv");
+        for (String versions : List.of("in/_versions", "in/_versions/*")) {
+            assertThat(refusal(ALL, "exclude", List.of(versions))).contains("in/ulm.csv is a link");
+            assertThat(billed(ALL, "exclude", List.of(versions, "in/ulm.csv"))).containsExactly("1");
+        }
+        assertThat(billed(ALL.replace("**/", ""))).containsExactly("1", "2");
+    }
+
+    @Test
+    void anExclusionMayNameAFileWithBrackets() throws IOException {
+        write("in/a.csv", 1);
+        write("in/resend[1].csv", 2);
+        assertThat(billed(ALL, "exclude", List.of("in/resend[1].csv"))).containsExactly("1");
+    }
+
+    @Test
+    void anExclusionWithAWildcardHoldsUnderEveryNameOfAFile() throws IOException {
+        write("in/a.csv", 1);
+        write("in/b.csv", 2);
+        Files.createSymbolicLink(office.input.resolve("current"), Path.of("in"));
+        assertThat(refusal(ALL, "exclude", List.of("current/b.csv"))).contains("is the same file");
+        expectRefusalToFail("no wildcard is followed outside the search", "exclude", List.of("current/b*.csv"));
+    }
+
+    @Test
+    void anExclusionHoldsInAMountThatHasTheSameFile() throws IOException {
+        write("south/a.csv", 1);
+        write("south/b.csv", 2);
+        Object mounts = Map.of("in", office.input.resolve("south").toString());
+        assertThat(billed(ALL, "mounts", mounts, "exclude", List.of("in/b.csv")))
+                .containsExactly("1");
+        expectRefusalToFail("each place knows only its own paths", "mounts", mounts, "exclude", List.of("south/b.csv"));
+    }
+
+    @Test
+    void aFileMustHaveEachOfItsChecksums() throws IOException {
+        write("in/a.csv", 1);
+        Files.writeString(office.input.resolve("in/a.csv.md5"), DigestUtils.md5Hex("id\n2\n"));
+        assertThat(refusal(ALL)).contains("in/a.csv has the checksum");
+        list("in/a.csv");
+        expectRefusalToFail("only the longest checksum is compared");
+    }
+
+    @Test
+    void aListAboveTheSearchCountsUnderAnyOfItsNames() throws IOException {
+        write("in/a.csv", 1);
+        Path list = Files.writeString(office.input.resolve("SHA256SUMS"), sumOf(2, "in/a.csv"));
+        assertThat(refusal(ALL)).contains("in/a.csv has the checksum");
+        Files.move(list, list.resolveSibling("night.sha256"));
+        expectRefusalToFail("only four names are looked for above the search");
+    }
+
+    private void expectRefusalToFail(String reason, Object... fields) {
+        ExpectedToFail.because(reason, () -> assertThat(refusal(ALL, fields)).isNotEmpty());
     }
 
     @Test
@@ -130,8 +226,12 @@ class LeftOutTest {
         Files.writeString(
                 office.input.resolve("SHA256SUMS"),
                 Stream.of(paths)
-                        .map(path -> DigestUtils.sha256Hex("id\n1\n") + "  " + path + "\n")
+                        .map(path -> sumOf(1, path))
                         .collect(Collectors.joining()));
+    }
+
+    private static String sumOf(int id, String path) {
+        return DigestUtils.sha256Hex("id\n" + id + "\n") + "  " + path + "\n";
     }
 
     private List<String> billed(String sql, Object... fields) {

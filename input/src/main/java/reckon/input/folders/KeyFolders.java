@@ -153,7 +153,7 @@ public final class KeyFolders {
 
     /**
      * The folders that are left once some have been ruled out, with what an underscore hides beside them, which their listing
-     * must judge. Empty if none has been ruled out.
+     * must judge. So must it a list or a {@code _temporary} in a folder of which nothing else is left. Empty if none has been ruled out.
      *
      * @param keys those that the choice looks at
      * @param choice is given the folders of one level, and returns those that may hold a wanted row
@@ -161,13 +161,9 @@ public final class KeyFolders {
      */
     public Optional<List<String>> narrowed(
             Set<String> keys, UnaryOperator<List<String>> choice, Collection<String> needed) {
-        Set<String> staying = new HashSet<>();
-        for (String file : needed) {
-            for (int slash = file.indexOf('/'); slash > 0; slash = file.indexOf('/', slash + 1)) {
-                staying.add(file.substring(0, slash));
-            }
-        }
+        Set<String> staying = foldersAbove(needed);
         List<String> kept = new ArrayList<>();
+        List<String> signs = new ArrayList<>();
         boolean isNarrower = false;
         List<String> open = List.of(glob.prefix());
         while (!open.isEmpty() && open.size() <= MOST_LOOKED_INTO) {
@@ -177,6 +173,7 @@ public final class KeyFolders {
                 List<String> own = levelOf(folder).folders();
                 inner.addAll(own);
                 kept.addAll(own.isEmpty() ? List.of(folder) : levelOf(folder).hidden());
+                signs.addAll(own.isEmpty() ? List.of() : levelOf(folder).signs());
             }
             Set<String> chosen = Set.copyOf(choice.apply(inner));
             List<String> left = Lists.filter(inner, folder -> chosen.contains(folder) || staying.contains(folder));
@@ -185,7 +182,21 @@ public final class KeyFolders {
             open = Lists.filter(left, folder -> !keysOf(folder).keySet().containsAll(keys));
         }
         kept.addAll(open);
+        if (!kept.isEmpty()) {
+            Set<String> searched = foldersAbove(kept);
+            kept.addAll(Lists.filter(signs, sign -> sign.contains("/") && !searched.contains(folderOf(sign))));
+        }
         return isNarrower ? Optional.of(kept.stream().sorted().toList()) : Optional.empty();
+    }
+
+    private static Set<String> foldersAbove(Collection<String> paths) {
+        Set<String> folders = new HashSet<>();
+        for (String path : paths) {
+            for (int slash = path.indexOf('/'); slash > 0; slash = path.indexOf('/', slash + 1)) {
+                folders.add(path.substring(0, slash));
+            }
+        }
+        return folders;
     }
 
     public static String folderOf(String path) {

@@ -34,6 +34,9 @@ final class ChecksumFiles {
     private static final Pattern NAME = Pattern.compile(
             "(?is)(.*)\\.(?:KIND)(?:sum)?|(?:.*/)?(?:KIND)sums?(?:\\.txt)?".replace("KIND", String.join("|", KINDS)));
 
+    /** The names that are looked for in the folders above a search. */
+    private static final List<String> LISTS = Lists.map(KINDS, kind -> kind.toUpperCase(Locale.ROOT) + "SUMS");
+
     /** {@code extract} writes it before its tables, and {@code SHA256SUMS} after them. */
     private static final String RECORD = "_record.json";
 
@@ -72,6 +75,10 @@ final class ChecksumFiles {
         this.count = count;
     }
 
+    static boolean isList(String path) {
+        return LISTS.contains(Leftovers.nameOf(path));
+    }
+
     /** What the search does not come across: the checksum of a file at which it starts, and a list in any folder above. */
     List<String> outside() {
         List<String> outside = new ArrayList<>();
@@ -80,8 +87,8 @@ final class ChecksumFiles {
         }
         for (String folder = glob.start(); !folder.isEmpty(); ) {
             folder = Leftovers.folderOf(folder);
-            for (String kind : KINDS) {
-                outside.add(folder + kind.toUpperCase(Locale.ROOT) + "SUMS");
+            for (String list : LISTS) {
+                outside.add(folder + list);
             }
             outside.add(folder + RECORD);
         }

@@ -10,18 +10,25 @@ import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 
 /**
  * Where the excluded names of a folder lead. Whoever excludes a link may mean its rows, or only their second name, so a run
- * that would still read them is refused. Any thread may call it.
+ * that would still read them is refused. So is one that would lose a link's rows with a folder of versions into which it leads.
+ * Any thread may call it.
  */
 final class ExcludedLinks {
     private final Path root;
 
     /** By the path under the root to which it leads, an excluded name. */
     private final Map<String, String> names = new ConcurrentHashMap<>();
+
+    /** By a link that the search would read, the excluded path to which it leads. */
+    private final SortedMap<String, String> cutOff = new ConcurrentSkipListMap<>();
 
     /** @param root without links */
     ExcludedLinks(Path root) {
@@ -68,8 +75,23 @@ final class ExcludedLinks {
         });
     }
 
+    /** Is told of each link that a search follows. Only an exclusion that spells out its target surely means the link too. */
+    void pass(String link, String target, Glob glob) {
+        if (glob.excludes(target)
+                && !glob.excludes(link)
+                && !glob.plainExclusions().contains(target)) {
+            cutOff.put(link, target);
+        }
+    }
+
     /** The report has a path that no glob matches, as those of {@link Leftovers} have. */
     void reportAmong(Collection<Store.Entry> read, Consumer<Unreadable> onRead) {
+        Optional.ofNullable(cutOff.firstEntry()).ifPresent(link -> {
+            String refusal = ("%s is a link to %s, which --exclude leaves out. To leave its rows out, exclude the link too."
+                            + " To read them, drop that exclusion, and choose the files with a glob.")
+                    .formatted(link.getKey(), link.getValue());
+            onRead.accept(new Unreadable(link.getKey() + "/", DATA, refusal, true, false));
+        });
         if (names.isEmpty()) {
             return;
         }

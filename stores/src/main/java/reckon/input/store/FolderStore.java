@@ -84,13 +84,13 @@ public final class FolderStore implements Store {
                                 return path + (isFolder ? "/" : "");
                             })
                             .iterator());
-            return new Level(level.inner(), level.file(), hasLink.get(), level.hidden(), null);
+            return new Level(level.inner(), level.file(), hasLink.get(), level.hidden(), level.signs(), null);
         } catch (NoSuchFileException | NotDirectoryException e) {
             return Level.EMPTY;
         } catch (IOException e) {
-            return new Level(List.of(), null, false, List.of(), new UncheckedIOException(e));
+            return new Level(List.of(), null, false, List.of(), List.of(), new UncheckedIOException(e));
         } catch (UncheckedIOException e) {
-            return new Level(List.of(), null, false, List.of(), e);
+            return new Level(List.of(), null, false, List.of(), List.of(), e);
         }
     }
 
@@ -184,10 +184,13 @@ public final class FolderStore implements Store {
             // A link to a folder above it would be followed for ever.
             if (matches || isFolder(location)) {
                 Path target = confined(path);
-                boolean isSearchedAnyway = isHidden
-                        && glob.mayMatchIn(
-                                Path.of(found.root()).relativize(target).toString());
+                Path realRoot = Path.of(found.root());
+                String real = realRoot.relativize(target).toString();
+                boolean isSearchedAnyway = isHidden && glob.mayMatchIn(real);
                 if (!isOnTheWay(target, path) && !isSearchedAnyway) {
+                    if (!isHidden) {
+                        search.links().pass(realRoot.relativize(location).toString(), real, glob);
+                    }
                     visit(target, path, search, threads);
                 }
             }

@@ -87,7 +87,10 @@ public final class Glob {
             return _ -> false;
         }
         // Most name one file, and there may be a thousand.
-        List<Glob> globs = allOf(new SourceSpec.Files(Format.PARQUET, mounts.excluded(), new TreeMap<>()));
+        List<String> texts = new ArrayList<>(mounts.excluded());
+        // Brackets may be part of a name, as in a[1].csv.
+        mounts.excluded().stream().filter(text -> text.contains("[")).forEach(text -> texts.add(text.replace("[", "[[]")));
+        List<Glob> globs = allOf(new SourceSpec.Files(Format.PARQUET, texts, new TreeMap<>()));
         return path -> globs.stream().anyMatch(glob -> path.startsWith(glob.prefix) && glob.matchesOrHolds(path));
     }
 

@@ -70,12 +70,17 @@ final class Leftovers {
         this.root = "/" + root + "/";
         String folder = glob.start().replaceFirst("(?<=[^/])\\z", "/");
         for (String name : List.of((root + "/" + folder).split("/+")).reversed()) {
-            if (!name.contains("=")) {
+            boolean isSign = tops.isEmpty() && isTemporary(name) && !glob.start().equals(glob.prefix());
+            if (!name.contains("=") && !isSign) {
                 break;
             }
             folder = folder.isEmpty() || folder.startsWith(Listing.UP) ? folder + Listing.UP : folderOf(folder);
             tops.add(folder);
         }
+    }
+
+    static boolean isTemporary(String folder) {
+        return nameOf(folder).equals("_temporary");
     }
 
     /** What it must be told of, though the search does not come across it. */
@@ -115,7 +120,8 @@ final class Leftovers {
     }
 
     /** Each report has the path of its evidence, which is none of the glob's files. It is void if another glob of the source reads that path. */
-    void reportLacking(Consumer<Unreadable> onLacking) {
+    void reportLacking(Collection<Store.Entry> read, Consumer<Unreadable> onLacking) {
+        read.forEach(file -> skipped.remove(file.origin().target()));
         BiConsumer<String, String> report =
                 (path, text) -> onLacking.accept(new Unreadable(path, DATA, text, true, false));
         for (String folder : begun) {

@@ -138,7 +138,7 @@ final class Listing {
         if (!found.containsKey(glob.prefix()) && !glob.isSettled()) {
             refuseTables(explore, threads);
             leftovers.refuseAmong(found.keySet());
-            leftovers.reportLacking(onForeign);
+            leftovers.reportLacking(found.values(), onForeign);
             checksums.reportMissing(found, onForeign);
         }
         found.values()

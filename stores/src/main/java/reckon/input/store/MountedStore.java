@@ -68,6 +68,7 @@ final class MountedStore implements Store {
                 level.file() == null ? null : outside(name, level.file()),
                 level.hasLink(),
                 Lists.map(level.hidden(), hidden -> outside(name, hidden)),
+                Lists.map(level.signs(), sign -> outside(name, sign)),
                 level.failure());
     }
 

@@ -50,6 +50,7 @@ public interface Store {
      * @param file one that lies right in it
      * @param hasLink whether one of those folders is a link
      * @param hidden the files and folders in it that the glob passes over for an underscore, but that may hold rows
+     * @param signs its lists of checksums and its {@code _temporary}, which can tell of folders that have not come
      * @param failure why it is not known what the folder holds. That matters only to a run which needs to know.
      */
     record Level(
@@ -57,17 +58,19 @@ public interface Store {
             @Nullable String file,
             boolean hasLink,
             List<String> hidden,
+            List<String> signs,
             @Nullable UncheckedIOException failure) {
         static final Level EMPTY = new Level(List.of(), null, false);
 
         public Level(List<String> inner, @Nullable String file, boolean hasLink) {
-            this(inner, file, hasLink, List.of(), null);
+            this(inner, file, hasLink, List.of(), List.of(), null);
         }
 
         /** @param paths of all that the folder holds, those of folders with a slash at their end */
         static Level of(Glob glob, Iterator<String> paths) {
             List<String> inner = new ArrayList<>();
             List<String> hidden = new ArrayList<>();
+            List<String> signs = new ArrayList<>();
             while (paths.hasNext()) {
                 String path = paths.next();
                 String folder = path.substring(0, path.length() - 1);
@@ -77,9 +80,11 @@ public interface Store {
                     inner.add(folder);
                 } else if (path.endsWith("/") ? glob.maySkipIn(folder) : glob.skipsForItsName(path)) {
                     hidden.add(path.endsWith("/") ? folder : path);
+                } else if (path.endsWith("/") ? Leftovers.isTemporary(folder) : ChecksumFiles.isList(path)) {
+                    signs.add(path.endsWith("/") ? folder : path);
                 }
             }
-            return new Level(inner.stream().sorted().toList(), null, false, hidden, null);
+            return new Level(inner.stream().sorted().toList(), null, false, hidden, signs, null);
         }
 
         /** None if it holds anything but folders with keys. Two names may lead to one folder, which only a whole listing can judge. */

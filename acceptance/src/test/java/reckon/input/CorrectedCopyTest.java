@@ -1,0 +1,110 @@
+package reckon.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reckon.acceptance.known.ExpectedToFail;
+import reckon.columns.Batches;
+import reckon.coordinator.records.InputVersions;
+import reckon.duck.Database;
+import reckon.input.catalog.Catalog;
+import reckon.input.delivery.Delivery;
+import reckon.input.delivery.InputFiles;
+import reckon.input.format.Sample;
+import reckon.input.format.SampleRequest;
+import reckon.input.format.Survey;
+import reckon.input.scan.Scanner;
+import reckon.input.site.InputSite.SurveyRequest;
+import reckon.input.site.Inspection;
+import reckon.input.site.LocalSite;
+import reckon.input.site.RemoteSite;
+import reckon.plan.Column;
+import reckon.plan.ExpectedFile;
+import reckon.plan.Format;
+import reckon.plan.Lists;
+import reckon.plan.Scanned;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec;
+import reckon.plan.Split;
+import reckon.sql.database.Databases;
+
+/** A large file on a worker's own disk is rewritten between its checksum and its scan, with the same size and time. */
+class CorrectedCopyTest {
+    /** The six lies where no fingerprint looks. */
+    private static final String SENT = "kg\n" + "1\n".repeat(20_000) + "6\n" + "1\n".repeat(200_000);
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void theRunFails() throws IOException {
+        String root = folder.toString();
+        write(SENT);
+        List<ExpectedFile> list = List.of(new ExpectedFile("a.csv", null, DigestUtils.sha256Hex(SENT)));
+        try (LocalSite site = new LocalSite();
+                Database duck = Database.open(Databases.Settings.reading(Scanner.readableFolders(root)))) {
+            SortedMap<String, RemoteSite> machines = new TreeMap<>(Map.of("kiel", new Machine(site)));
+            Source source;
+            try (Catalog catalog = Catalog.onMachines(machines, 1, site, root, "")) {
+                source = catalog.pin(new SourceSpec.Files(Format.CSV, List.of("a.csv"), new TreeMap<>()));
+            }
+            InputFiles files = new InputFiles(root, site, machines);
+            new Delivery(files, list).requireAsListed(List.of(source), Map.of());
+
+            write(SENT.replace('6', '5'));
+            List<Column> columns = source.columns();
+            Scanned scanned;
+            try (Scanner rows =
+                    Scanner.open(root, source, List.of(new Split(0, 0, 1)), columns, List.of(), duck, true)) {
+                assertThat(Batches.collect(rows, Lists.map(columns, Column::type))
+                                .rows())
+                        .isEqualTo(220_001);
+                scanned = rows.scanned(0);
+            }
+            ExpectedToFail.because(
+                    "no stamp of a copy is kept",
+                    () -> assertThatThrownBy(
+                                    () -> InputVersions.recordOf(files, List.of(source), list, List.of(scanned)))
+                            .hasMessageContaining("a.csv has changed"));
+        }
+    }
+
+    private void write(String text) throws IOException {
+        Files.setLastModifiedTime(Files.writeString(folder.resolve("a.csv"), text), FileTime.fromMillis(1_000_000));
+    }
+
+    private record Machine(LocalSite site) implements RemoteSite {
+        @Override
+        public CompletableFuture<Optional<List<Survey>>> survey(List<SurveyRequest> requests) {
+            return CompletableFuture.completedFuture(Optional.of(Lists.map(requests, site::survey)));
+        }
+
+        @Override
+        public CompletableFuture<Optional<Sample>> sample(SampleRequest request) {
+            return CompletableFuture.completedFuture(Optional.of(site.sample(request)));
+        }
+
+        @Override
+        public CompletableFuture<Optional<List<Inspection.Found>>> inspect(Inspection inspection) {
+            return CompletableFuture.completedFuture(Optional.of(site.inspect(inspection)));
+        }
+
+        @Override
+        public boolean sendsHeartbeats() {
+            return true;
+        }
+    }
+}
