@@ -27,7 +27,7 @@ Backslashes, sizes, blanks, decomposed umlauts and the folder's own name in fron
 
 ## Exclusions
 
-An exclusion of a file now holds for the links to it. The other direction has two meanings: `--exclude day=latest` was the manual's way to read a day once, and `--exclude latest.csv` may be meant to withdraw its rows.
+An exclusion of a file now holds for the links to it, [if it spells out their target](bugs/link-into-an-excluded-folder-left-out.md). The other direction has two meanings: `--exclude day=latest` was the manual's way to read a day once, and `--exclude latest.csv` may be meant to withdraw its rows.
 Leaving the target out would have emptied the first user's night without a word, so both are refused. A hard link stays a copy, since the refusal of copies offers `--exclude` for one of the two.
 
 An exclusion without a wildcard must name a file, a folder or a link, or a path of `--expect`, of a list of checksums or of a table. A run that exists is not asked again, since its file may have been deleted since.

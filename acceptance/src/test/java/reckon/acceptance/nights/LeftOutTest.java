@@ -225,9 +225,7 @@ class LeftOutTest {
     private void list(String... paths) throws IOException {
         Files.writeString(
                 office.input.resolve("SHA256SUMS"),
-                Stream.of(paths)
-                        .map(path -> sumOf(1, path))
-                        .collect(Collectors.joining()));
+                Stream.of(paths).map(path -> sumOf(1, path)).collect(Collectors.joining()));
     }
 
     private static String sumOf(int id, String path) {

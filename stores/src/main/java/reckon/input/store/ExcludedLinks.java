@@ -87,9 +87,10 @@ final class ExcludedLinks {
     /** The report has a path that no glob matches, as those of {@link Leftovers} have. */
     void reportAmong(Collection<Store.Entry> read, Consumer<Unreadable> onRead) {
         Optional.ofNullable(cutOff.firstEntry()).ifPresent(link -> {
-            String refusal = ("%s is a link to %s, which --exclude leaves out. To leave its rows out, exclude the link too."
-                            + " To read them, drop that exclusion, and choose the files with a glob.")
-                    .formatted(link.getKey(), link.getValue());
+            String refusal =
+                    ("%s is a link to %s, which --exclude leaves out. To leave its rows out, exclude the link too."
+                                    + " To read them, drop that exclusion, and choose the files with a glob.")
+                            .formatted(link.getKey(), link.getValue());
             onRead.accept(new Unreadable(link.getKey() + "/", DATA, refusal, true, false));
         });
         if (names.isEmpty()) {

@@ -89,7 +89,9 @@ public final class Glob {
         // Most name one file, and there may be a thousand.
         List<String> texts = new ArrayList<>(mounts.excluded());
         // Brackets may be part of a name, as in a[1].csv.
-        mounts.excluded().stream().filter(text -> text.contains("[")).forEach(text -> texts.add(text.replace("[", "[[]")));
+        mounts.excluded().stream()
+                .filter(text -> text.contains("["))
+                .forEach(text -> texts.add(text.replace("[", "[[]")));
         List<Glob> globs = allOf(new SourceSpec.Files(Format.PARQUET, texts, new TreeMap<>()));
         return path -> globs.stream().anyMatch(glob -> path.startsWith(glob.prefix) && glob.matchesOrHolds(path));
     }

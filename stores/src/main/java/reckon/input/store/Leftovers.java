@@ -70,7 +70,8 @@ final class Leftovers {
         this.root = "/" + root + "/";
         String folder = glob.start().replaceFirst("(?<=[^/])\\z", "/");
         for (String name : List.of((root + "/" + folder).split("/+")).reversed()) {
-            boolean isSign = tops.isEmpty() && isTemporary(name) && !glob.start().equals(glob.prefix());
+            boolean isSign =
+                    tops.isEmpty() && isTemporary(name) && !glob.start().equals(glob.prefix());
             if (!name.contains("=") && !isSign) {
                 break;
             }
