@@ -44,7 +44,7 @@ final class ExactPipeline {
     }
 
     private void judge(Use use, Origin origin, boolean isExact) {
-        if (!isExact && (use == Use.ACROSS_A_LAMBDA || (bills && !(reports && use == Use.PRINTED)))) {
+        if (!isExact && use.isRefused(bills, reports)) {
             throw new Refusal(use.refusal());
         }
     }

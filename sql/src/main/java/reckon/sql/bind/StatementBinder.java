@@ -37,6 +37,7 @@ import reckon.sql.lower.ConstantQuotients;
 import reckon.sql.lower.Constants;
 import reckon.sql.lower.Context;
 import reckon.sql.lower.ExprReader;
+import reckon.sql.lower.MacroDefaults;
 import reckon.sql.lower.Relation;
 import reckon.sql.lower.Steps;
 import reckon.sql.lower.WindowDraws;
@@ -201,6 +202,7 @@ final class StatementBinder {
     private void defineMacro(Definition macro) {
         String text = macro.body().text(sources(macro));
         casts.createMacro(macro, text);
+        new MacroDefaults(new ConstantQuotients(session, plain)).refuseEndlessQuotients(macro.body());
         compared.define(macro, macro.createMacro(text));
     }
 

@@ -54,6 +54,10 @@ public final class TwinCalls {
         if (PICKS.contains(function)) {
             return Origin.chosen(origins, result);
         }
+        if (function.equals("median") && taken.getFirst().expr().type().isExact()) {
+            // That of integers is whole or a half, so its DOUBLE is exact.
+            return Origin.GIVEN;
+        }
         if (!isTotal(function)) {
             return values.others().resultOf(function, origins, result);
         }

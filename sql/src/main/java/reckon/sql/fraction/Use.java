@@ -17,6 +17,15 @@ public enum Use {
         void used(Use use, Origin origin, boolean isExact);
     }
 
+    /**
+     * For a use that is not exact.
+     *
+     * @param reports whether the statement prints only for people, as a check does
+     */
+    public boolean isRefused(boolean bills, boolean reports) {
+        return this == ACROSS_A_LAMBDA || (bills && !(reports && this == PRINTED));
+    }
+
     /** For a use that is not exact. */
     public String refusal() {
         String accept = ", or write inexact(x) around it to accept a DOUBLE's error";

@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import reckon.plan.Column;
 import reckon.plan.Lists;
+import reckon.plan.Pipeline;
 import reckon.plan.Pipeline.Role;
 import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
@@ -58,16 +59,23 @@ final class ExactStatements {
     /** The steps that nothing has needed yet. */
     private final Map<String, Rel> waiting = new LinkedHashMap<>();
 
+    private final boolean bills;
+
     private int exactUses;
 
-    ExactStatements(Session session) {
+    /** Whether the statement at hand prints only for people, as a check does. */
+    private boolean reports;
+
+    /** @param bills whether a quotient without its fraction is refused, as it is in a run */
+    ExactStatements(Session session, boolean bills) {
         this.session = session;
+        this.bills = bills;
         this.context = Context.forConstants(session);
         this.twins = new Twins(context.columns(), context.constants()::foldWaiting, this::note, (_, _) -> List.of());
     }
 
     private void note(Use use, Origin origin, boolean isExact) {
-        if (use == Use.ACROSS_A_LAMBDA) {
+        if (!isExact && use.isRefused(bills, reports)) {
             throw new Refusal(use.refusal());
         }
         exactUses += isExact ? 1 : 0;
@@ -78,6 +86,7 @@ final class ExactStatements {
      * @return the query that must run in place of the statement's, if any
      */
     Optional<String> queryFor(Definition statement, JsonNode plan, UnaryOperator<String> overFiles) {
+        reports = statement.kind() == Definition.Kind.CHECK || statement.name().startsWith(Pipeline.FINDINGS);
         if (statement.replaces()) {
             List.copyOf(waiting.keySet()).forEach(this::compute);
         }
@@ -94,7 +103,7 @@ final class ExactStatements {
             }
         } catch (Untranslatable _) {
             context.steps().discardParts();
-            origins = new WholeQuotients(context, false, this::originsOf).audit(plan);
+            origins = new WholeQuotients(context, bills, this::originsOf).audit(plan);
         }
         rows = rows.filter(shared -> exactUses + context.constants().exactUses() > before || givesFractions(shared));
         // A statement that draws must be computed once, for its own rows and for its fractions.

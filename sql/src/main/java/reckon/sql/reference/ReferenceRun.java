@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
@@ -133,7 +134,8 @@ public record ReferenceRun(
                     session,
                     empty,
                     spec -> reader != null && reader.reads(spec) ? reader.tableOf(spec) : read(session, spec, links),
-                    () -> reader != null && reader.guessesIntegers());
+                    () -> reader != null && reader.guessesIntegers(),
+ definitions.stream().anyMatch(ReferenceRun::bills));
             try {
                 for (Definition definition : definitions) {
                     line = definition.line();
@@ -158,6 +160,12 @@ public record ReferenceRun(
                     .map(violation -> new ReckonException(ReckonException.Kind.USAGE, violation))
                     .orElse(new ReckonException(kind, refusal.in(fileName, line).getMessage()));
         }
+    }
+
+    private static boolean bills(Definition statement) {
+        return statement.kind() == Definition.Kind.INDEX
+                || IntStream.range(0, statement.body().size())
+                        .anyMatch(index -> "next_number".equals(statement.body().callAt(index)));
     }
 
     private String nextNumber() {

@@ -33,6 +33,7 @@ import reckon.sql.index.IndexStatement;
 import reckon.sql.lower.AsOfJoin;
 import reckon.sql.lower.ConstantQuotients;
 import reckon.sql.lower.Context;
+import reckon.sql.lower.MacroDefaults;
 import reckon.sql.lower.MarkedCasts;
 import reckon.sql.script.Definition;
 import reckon.sql.script.GeneratedNames;
@@ -65,11 +66,11 @@ final class ReferenceStatements {
      * @param reads gives the SQL that reads a source
      */
     ReferenceStatements(
-            Session session, Session empty, Function<SourceSpec, String> reads, BooleanSupplier guessesIntegers) {
+            Session session, Session empty, Function<SourceSpec, String> reads, BooleanSupplier guessesIntegers, boolean bills) {
         this.session = session;
         this.empty = empty;
         this.reads = reads;
-        this.exact = new ExactStatements(session);
+        this.exact = new ExactStatements(session, bills);
         this.casts = new HiddenCasts(empty);
         this.compared = new ComparedTexts(empty, Context.forConstants(session), guessesIntegers);
 
@@ -132,6 +133,7 @@ final class ReferenceStatements {
         String text = WrittenCasts.guardedMacro(session, overEmpty(macro));
         session.execute(macro.createMacro(overFiles(text, macro)));
         casts.createMacro(macro, text);
+        new MacroDefaults(new ConstantQuotients(empty, session)).refuseEndlessQuotients(macro.body());
         compared.define(macro, macro.createMacro(text));
     }
 

@@ -72,6 +72,11 @@ class TwinsTest {
             SELECT 1 / (gross / 0) < 1, sum(-gross / 1e-30 / 1e-30) < 0, [round(x / 6, 2) FOR x IN [gross]]::DECIMAL(4, 2)[] FROM o GROUP BY gross | (true, true, [0.01])
             SELECT round_quotient(2.1, n / 10, 0, 'ceil'), round_quotient(gross, 6, 2, 'floor') FROM o | (7.0, 0.0)
             SELECT round(measured / 3, 2), round(inexact(n / 2)), n / 2 FROM o LIMIT 100 PERCENT | (0.34, 2.0, 1.5)
+            CREATE MACRO vat(x, f := NULL) AS round(x - x * coalesce(f, 1 / 1.2), 2); SELECT vat(gross) FROM o | (0.01,)
+            CREATE MACRO vat(x, f := 12 / 10, g := power(2, 1 / 3), h := 'a/b', i := inexact(1 / 3)) AS round(x - x / f, 2); SELECT vat(gross) FROM o | (0.01,)
+            SELECT round(median(n) / 100 - median(n) / 120, 2) FROM o | (0.01,)
+            SELECT epoch_us(to_timestamp((1700000000000 + n) / 1000)) FROM o | (1700000000003000,)
+            SELECT list_reduce([gross, gross], lambda a, b: (a - b / 1.2)::DECIMAL(12, 2)), [x::DECIMAL(4, 2) FOR x IN [round(gross / 6, 2)] IF x > 0], [round(x / 3, 2) FOR x IN [measured]] FROM o | (0.01, [0.01], [0.34])
             """)
     void aBillIsExact(String statements, String expected) {
         assertThat(bench.run(BILL + table(statements))).containsExactly(expected);
@@ -86,6 +91,10 @@ class TwinsTest {
             SELECT round(list_sum([round(gross / 6, 2)]) / 2, 2) FROM o                  | rounds or casts
             SELECT list_transform([gross / 6], lambda q: round(q, 2)) FROM o             | rounds or casts
             SELECT round(q, 2) FROM (SELECT (random() * 9)::INT / 6 AS q FROM o)         | rounds or casts
+            SELECT [round(x - x / 1.2, 2) FOR x IN [round(n / 100, 2)]] FROM o           | rounds or casts
+            SELECT [round(p - p / x, 2) FOR x IN [1.2]] FROM (SELECT round(n / 100, 2) AS p FROM o) | rounds or casts
+            SELECT round(list_reduce([gross, gross], lambda a, b: a - b / 1.2), 2) FROM o | rounds or casts
+            SELECT even(gross / 7 * 7) FROM o                                            | rounds or casts
             SELECT printf('%.2f', gross / 6) FROM o                                      | makes a text
             SELECT printf('%.2f', 1 / 8)                                                 | makes a text
             SELECT to_json({q: gross / 6}) FROM o                                        | makes a text
@@ -114,6 +123,7 @@ class TwinsTest {
             SELECT [round(x * avg(gross), 2) FOR x IN [1, 2]] FROM o                     | inside the lambda
             SELECT round_quotient(gross, 6, 2, id::VARCHAR) FROM o                       | is a constant
             SELECT round_quotient(gross::VARCHAR, 6, 2) FROM o                           | No function matches
+            CREATE MACRO vat(x, f := 1 / 1.2) AS round(x - x * f, 2); SELECT vat(gross) FROM o | coalesce(f, 1 / 1.2)
             SELECT gross * try(9 / 7) FROM o                                             | leave that TRY out
             """)
     void aRoundingThatCannotBeExactWhereItDividesIsRefusedInAReportToo(String query, String wayOn) {
@@ -180,6 +190,6 @@ class TwinsTest {
                 ** ^ acos acosh asin asinh atan atan2 atanh can_cast_implicitly cbrt corr cos cosh cot count covar_pop \
                 covar_samp degrees entropy exp gamma get_type inexact isfinite isinf isnan kurtosis kurtosis_pop lgamma ln \
                 log log10 log2 nextafter pow power radians regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy \
-                sem sin sinh skewness sqrt stddev stddev_pop stddev_samp tan tanh typeof var_pop var_samp variance""");
+                sem sin sinh skewness sqrt stddev stddev_pop stddev_samp tan tanh to_timestamp typeof var_pop var_samp variance""");
     }
 }

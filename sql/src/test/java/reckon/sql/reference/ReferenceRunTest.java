@@ -179,6 +179,25 @@ class ReferenceRunTest {
         assertThat(OutputComparison.of(expected, actual).differences()).noneMatch(text -> text.startsWith("found"));
     }
 
+    /** Or else the check of an old night would agree with that night's wrong cents. */
+    @ParameterizedTest
+    @ValueSource(strings = {"printf('%.2f', v / 8) FROM i", "round([v / 8][1], 2) FROM i", "v FROM i WHERE v / 8 > 0 LIMIT 100 PERCENT"})
+    void aBillThatUsesAQuotientWithoutItsFractionIsRefusedAsInARun(String query) {
+        String report = "CREATE VIEW i AS FROM 'in.csv'; CREATE TABLE t(x) AS SELECT " + query + ";";
+        assertThat(run("report", report).resolve("t")).isDirectory();
+        assertThatThrownBy(() -> run("indexed", report + "CREATE UNIQUE INDEX once ON t (x)"))
+                .hasMessageContaining("this pipeline bills");
+        assertThatThrownBy(() -> run("numbered", report + "CREATE TABLE n AS SELECT next_number('a', row_number() OVER (ORDER BY v)) AS n FROM i"))
+                .hasMessageContaining("this pipeline bills");
+    }
+
+    @Test
+    void theCheckOfABillMayShowAQuotient() {
+        assertThat(run("out", """
+                CREATE TABLE t AS SELECT v, round(v / 8, 2) AS q FROM 'in.csv'; CREATE UNIQUE INDEX once ON t (v);
+                SELECT 'is ' || v / 8 FROM t WHERE v > 3; SELECT error('is ' || v / 8) FROM t WHERE v > 3""").resolve("t")).isDirectory();
+    }
+
     private static Path onlyFile(Path outputs) {
         return outputs.resolve("t").toFile().listFiles()[0].toPath();
     }
