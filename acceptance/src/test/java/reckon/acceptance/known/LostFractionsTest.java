@@ -15,7 +15,8 @@ import reckon.acceptance.planner.InProcess;
 /** The tax in a gross 10.05 is 1.675, which DOUBLEs miss by more than a single quotient could. */
 class LostFractionsTest {
     private static final String REPORT = "CREATE VIEW o AS FROM 'o/*.parquet';";
-    private static final String BILL = REPORT + "CREATE TABLE ids AS SELECT id FROM o; CREATE UNIQUE INDEX i ON ids (id);";
+    private static final String BILL =
+            REPORT + "CREATE TABLE ids AS SELECT id FROM o; CREATE UNIQUE INDEX i ON ids (id);";
 
     private static InProcess engine;
 

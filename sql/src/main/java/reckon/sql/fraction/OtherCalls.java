@@ -34,9 +34,11 @@ public record OtherCalls(ExactValues values) {
             // A lambda's parameter or capture. Its origin counts where the lambda is called.
             return Value.of(plain, Origin.MEASURED);
         }
-        // A body takes its DOUBLEs for true ones. These are rounded quotients, or what list_reduce has made of exact numbers.
+        // A body takes its DOUBLEs for true ones. These are rounded quotients, or what list_reduce has made of exact
+        // numbers.
         Origin worst = Origin.computed(origins);
-        if (worst == Origin.COMPUTED || (worst == Origin.GIVEN && functionOf(template).endsWith("reduce"))) {
+        if (worst == Origin.COMPUTED
+                || (worst == Origin.GIVEN && functionOf(template).endsWith("reduce"))) {
             if (has(template, USING_BODY)) {
                 values.listener().used(Use.ROUNDED, Origin.LOST, false);
             }

@@ -171,7 +171,9 @@ public final class Constants {
         List<Boolean> uses = new ArrayList<>();
         Value value = withoutColumns(uses::add).of(body);
         exactUses += Collections.frequency(uses, true);
-        return OtherCalls.remarkOn(value, !uses.contains(false)) + OtherCalls.remarkOnParameters(body) + SqlWriter.expression(value.expr(), 0);
+        return OtherCalls.remarkOn(value, !uses.contains(false))
+                + OtherCalls.remarkOnParameters(body)
+                + SqlWriter.expression(value.expr(), 0);
     }
 
     /** How often a constant or a lambda has been given a fraction in place of a DOUBLE. */

@@ -30,7 +30,8 @@ public record MacroDefaults(ConstantQuotients quotients) {
         }
         IntStream.range(0, parameter.size())
                 .filter(index -> parameter.at(index).is("="))
-                .mapToObj(index -> parameter.slice(index + (parameter.at(index + 1).is(">") ? 2 : 1), parameter.size()))
+                .mapToObj(index ->
+                        parameter.slice(index + (parameter.at(index + 1).is(">") ? 2 : 1), parameter.size()))
                 .findFirst()
                 .filter(value -> isEndless(value.text()))
                 .ifPresent(value -> {

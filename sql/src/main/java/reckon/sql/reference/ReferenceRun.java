@@ -135,7 +135,7 @@ public record ReferenceRun(
                     empty,
                     spec -> reader != null && reader.reads(spec) ? reader.tableOf(spec) : read(session, spec, links),
                     () -> reader != null && reader.guessesIntegers(),
- definitions.stream().anyMatch(ReferenceRun::bills));
+                    definitions.stream().anyMatch(ReferenceRun::bills));
             try {
                 for (Definition definition : definitions) {
                     line = definition.line();

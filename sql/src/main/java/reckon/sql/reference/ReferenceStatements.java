@@ -66,7 +66,11 @@ final class ReferenceStatements {
      * @param reads gives the SQL that reads a source
      */
     ReferenceStatements(
-            Session session, Session empty, Function<SourceSpec, String> reads, BooleanSupplier guessesIntegers, boolean bills) {
+            Session session,
+            Session empty,
+            Function<SourceSpec, String> reads,
+            BooleanSupplier guessesIntegers,
+            boolean bills) {
         this.session = session;
         this.empty = empty;
         this.reads = reads;

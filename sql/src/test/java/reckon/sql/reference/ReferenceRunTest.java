@@ -181,13 +181,22 @@ class ReferenceRunTest {
 
     /** Or else the check of an old night would agree with that night's wrong cents. */
     @ParameterizedTest
-    @ValueSource(strings = {"printf('%.2f', v / 8) FROM i", "round([v / 8][1], 2) FROM i", "v FROM i WHERE v / 8 > 0 LIMIT 100 PERCENT"})
+    @ValueSource(
+            strings = {
+                "printf('%.2f', v / 8) FROM i",
+                "round([v / 8][1], 2) FROM i",
+                "v FROM i WHERE v / 8 > 0 LIMIT 100 PERCENT"
+            })
     void aBillThatUsesAQuotientWithoutItsFractionIsRefusedAsInARun(String query) {
         String report = "CREATE VIEW i AS FROM 'in.csv'; CREATE TABLE t(x) AS SELECT " + query + ";";
         assertThat(run("report", report).resolve("t")).isDirectory();
         assertThatThrownBy(() -> run("indexed", report + "CREATE UNIQUE INDEX once ON t (x)"))
                 .hasMessageContaining("this pipeline bills");
-        assertThatThrownBy(() -> run("numbered", report + "CREATE TABLE n AS SELECT next_number('a', row_number() OVER (ORDER BY v)) AS n FROM i"))
+        assertThatThrownBy(
+                        () -> run(
+                                "numbered",
+                                report
+                                        + "CREATE TABLE n AS SELECT next_number('a', row_number() OVER (ORDER BY v)) AS n FROM i"))
                 .hasMessageContaining("this pipeline bills");
     }
 
