@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
@@ -22,7 +24,10 @@ import reckon.plan.RunFate;
 import reckon.plan.published.Publication;
 import reckon.plan.published.Receipt;
 import reckon.plan.published.RunProfile;
+import reckon.s3.FaultyProxy;
+import reckon.s3.FaultyProxy.Fault;
 import reckon.s3.LocalS3;
+import reckon.s3.S3Address;
 import reckon.s3.S3Store;
 import tools.jackson.databind.JsonNode;
 
@@ -61,6 +66,41 @@ class KnownWarehouseLimitsTest {
                 store.parse(layout.manifest("night"), Json.TEXT::readTree).orElseThrow();
         assertThat(marker.path("files").toString()).isEqualTo("[]");
         assertThat(marker.path("receipt").path("retention").asString()).isEqualTo("RETIRED");
+    }
+
+    @Test
+    void lateRewriteOfARunThatWasMadeAgainLeavesItsMarkerWithoutIfMatch() throws Exception {
+        S3Store store = LocalS3.shared().store();
+        S3Layout layout = new S3Layout(LocalS3.shared().newBucket().resolve("warehouse"));
+        Warehouse warehouse = new S3Warehouse(store, layout);
+        Publication lost = staged(new S3Staging(store, layout, RUN.runId(), root));
+        lost.files().forEach(file -> store.delete(S3Address.parse(file.location())));
+        warehouse.publish(lost);
+        Publication again = staged(new S3Staging(store, layout, RUN.runId(), root));
+
+        AtomicBoolean isHeld = new AtomicBoolean();
+        try (FaultyProxy proxy = new FaultyProxy(
+                "127.0.0.1",
+                LocalS3.shared().endpoint(),
+                (_, line) -> line.startsWith("PUT") && line.contains(Manifest.FILE_NAME) && !isHeld.getAndSet(true)
+                        ? Fault.HOLD_WITHOUT_IF_MATCH
+                        : Fault.DROP_IF_MATCH)) {
+            Warehouse deposed = new S3Warehouse(
+                    LocalS3.shared().withoutKeys(layout.warehouse().bucket(), proxy.endpoint()), layout);
+            var late = CompletableFuture.supplyAsync(() -> deposed.publish(again), Thread.ofVirtual()::start);
+            while (!isHeld.get() && !late.isDone()) {
+                Thread.sleep(10);
+            }
+            warehouse.publish(again);
+            warehouse.retire(RUN.with(Retention.RETIRED));
+            assertThat(warehouse.find("night")).isEmpty();
+            proxy.release();
+            var _ = late.exceptionally(_ -> RUN).join();
+        }
+
+        ExpectedToFail.because(
+                "only If-Match keeps that write off the marker",
+                () -> assertThat(warehouse.find("night")).isEmpty());
     }
 
     @Test

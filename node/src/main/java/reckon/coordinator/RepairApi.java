@@ -8,7 +8,8 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
-import reckon.api.Caller;
+import java.util.stream.Stream;
+import reckon.api.Request;
 import reckon.api.Route;
 import reckon.api.RunStatus;
 import reckon.commit.Recovery;
@@ -66,7 +67,7 @@ record RepairApi(Majority majority, Peers peers, Supplier<Leadership> leadership
                         _ -> Optional.of(await(majority.ledger().recover()))),
                 Route.post(
                         "/v1/coordinators/catch-up",
-                        request -> Optional.of(catchUp(request.bodyAs(Wish.class), request.caller()))),
+                        request -> Optional.of(catchUp(request))),
                 new RecordedAnswers(majority)
                         .once(Route.post("/v1/runs/*/void", request -> makeVoid(leadership.get(), request.argument())))
                         .inProjects(Route.Reach.OWN_NAMES));
@@ -74,22 +75,24 @@ record RepairApi(Majority majority, Peers peers, Supplier<Leadership> leadership
 
     /**
      * A ledger that was restored with its warehouse shows nothing of the revocations that both have lost. So the tokens go,
-     * but for the one that waits for this answer.
+     * but for the one that waits for this answer. A repeat spares those that were created since.
      */
-    private CaughtUp catchUp(Wish wish, Caller caller) {
+    private CaughtUp catchUp(Request request) {
+        Wish wish = request.bodyAs(Wish.class);
         Publisher publisher = leadership.get().publisher();
         List<String> before = validTokens();
         int learnt = publisher.recover(new Recovery.Choices(wish.acceptLoss(), wish.publish(), wish.discard()));
-        validTokens().stream()
-                .filter(name -> !wish.keepTokens() && !name.equals(caller.name()))
-                .forEach(name -> majority.require(new Command.Revoke(name)));
+        List<String> doubted = wish.keepTokens()
+                ? List.of()
+                : new RecordedAnswers(majority).chosenOnce("doubted", request, () -> Lists.filter(validTokens(), name -> !name.equals(request.caller().name())));
+        doubted.forEach(name -> majority.require(new Command.Revoke(name)));
         majority.changes().signal();
         List<String> valid = validTokens();
         return new CaughtUp(
                 learnt,
                 publisher.shownSeries(),
                 Lists.map(majority.read(LedgerView::projects), Project::name),
-                Lists.filter(before, name -> !valid.contains(name)),
+                Stream.concat(before.stream(), doubted.stream()).distinct().filter(name -> !valid.contains(name)).toList(),
                 valid);
     }
 

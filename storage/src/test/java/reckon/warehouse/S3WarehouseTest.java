@@ -206,19 +206,7 @@ class S3WarehouseTest extends WarehouseContract {
 
     /** It may list, read and write, and signs nothing. */
     private Warehouse withoutKeysThrough(FaultyProxy proxy) {
-        String bucket = layout.warehouse().bucket();
-        store.call(
-                "set a policy",
-                client -> client.putBucketPolicy(it -> it.bucket(bucket).policy("""
-                {"Version": "2012-10-17", "Statement": [
-                  {"Effect": "Allow", "Principal": "*", "Action": "s3:ListBucket", "Resource": "arn:aws:s3:::%1$s"},
-                  {"Effect": "Allow", "Principal": "*", "Action": ["s3:GetObject", "s3:PutObject"],
-                   "Resource": "arn:aws:s3:::%1$s/*"}]}
-                """.formatted(bucket))));
-        return new S3Warehouse(
-                new S3Store(new S3Settings(
-                        List.of(proxy.endpoint()), "us-east-1", "", "", "", false, S3Settings.DEFAULT_TIMEOUT)),
-                layout);
+        return new S3Warehouse(server.withoutKeys(layout.warehouse().bucket(), proxy.endpoint()), layout);
     }
 
     @Test

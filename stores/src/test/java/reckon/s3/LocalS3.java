@@ -111,6 +111,19 @@ public final class LocalS3 {
         return new S3Store(settings(S3Settings.DEFAULT_TIMEOUT, endpoint));
     }
 
+    /** Opens a bucket to all, so that a proxy can drop headers which a signature would cover. */
+    public S3Store withoutKeys(String bucket, URI proxy) {
+        store().call(
+                "set a policy",
+                client -> client.putBucketPolicy(it -> it.bucket(bucket).policy("""
+                {"Version": "2012-10-17", "Statement": [
+                  {"Effect": "Allow", "Principal": "*", "Action": "s3:ListBucket", "Resource": "arn:aws:s3:::%1$s"},
+                  {"Effect": "Allow", "Principal": "*", "Action": ["s3:GetObject", "s3:PutObject"],
+                   "Resource": "arn:aws:s3:::%1$s/*"}]}
+                """.formatted(bucket))));
+        return new S3Store(new S3Settings(List.of(proxy), "us-east-1", "", "", "", false, S3Settings.DEFAULT_TIMEOUT));
+    }
+
     public S3Settings settings(Duration timeout, URI... gateways) {
         return new S3Settings(List.of(gateways), "us-east-1", USER, PASSWORD, "", false, timeout);
     }

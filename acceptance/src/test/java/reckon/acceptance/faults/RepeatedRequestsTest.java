@@ -31,6 +31,7 @@ class RepeatedRequestsTest {
             "CREATE TABLE bills AS SELECT max(hash(range))::VARCHAR AS item FROM range(1000000000000000); CREATE UNIQUE INDEX billed_items ON bills (item);";
     private static final String FORGET = "/v1/indexes/billed_items/forget";
     private static final String DROP = "/v1/namespaces/billing/drop";
+    private static final String CATCH_UP = "/v1/coordinators/catch-up";
     private static final String CANCEL = "/v1/runs/endless/cancel";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -259,6 +260,24 @@ class RepeatedRequestsTest {
             cluster.coordinator.start();
             assertThat(cluster.call("coordinator", "recover").expect(0).out()).contains("are revoked: leaked");
             assertThat(cluster.answerTo(leaked)).isEqualTo(401);
+        }
+    }
+
+    @Test
+    void theRepeatOfARecoveryLeavesLaterTokensAlone() throws IOException {
+        try (Outpost cluster = new Outpost(folder, folder.resolve("warehouse"), List.of(), Map.of())) {
+            String old = createToken(cluster, "old");
+            cluster.call("series", "start", "INV", 5).expect(0);
+            JsonNode revoked = cluster.post(CATCH_UP, "one", Map.of()).path("revoked_tokens");
+            assertThat(revoked.toString()).isEqualTo("[\"old\"]");
+            String later = createToken(cluster, "later");
+            cluster.coordinator.kill();
+            cluster.coordinator.start();
+
+            assertThat(cluster.post(CATCH_UP, "one", Map.of()).path("revoked_tokens"))
+                    .isEqualTo(revoked);
+            assertThat(cluster.answerTo(later)).isEqualTo(200);
+            assertThat(cluster.answerTo(old)).isEqualTo(401);
         }
     }
 
