@@ -65,9 +65,7 @@ record RepairApi(Majority majority, Peers peers, Supplier<Leadership> leadership
                 Route.post(
                         "/v1/coordinators/recover",
                         _ -> Optional.of(await(majority.ledger().recover()))),
-                Route.post(
-                        "/v1/coordinators/catch-up",
-                        request -> Optional.of(catchUp(request))),
+                Route.post("/v1/coordinators/catch-up", request -> Optional.of(catchUp(request))),
                 new RecordedAnswers(majority)
                         .once(Route.post("/v1/runs/*/void", request -> makeVoid(leadership.get(), request.argument())))
                         .inProjects(Route.Reach.OWN_NAMES));
@@ -84,7 +82,13 @@ record RepairApi(Majority majority, Peers peers, Supplier<Leadership> leadership
         int learnt = publisher.recover(new Recovery.Choices(wish.acceptLoss(), wish.publish(), wish.discard()));
         List<String> doubted = wish.keepTokens()
                 ? List.of()
-                : new RecordedAnswers(majority).chosenOnce("doubted", request, () -> Lists.filter(validTokens(), name -> !name.equals(request.caller().name())));
+                : new RecordedAnswers(majority)
+                        .chosenOnce(
+                                "doubted",
+                                request,
+                                () -> Lists.filter(
+                                        validTokens(),
+                                        name -> !name.equals(request.caller().name())));
         doubted.forEach(name -> majority.require(new Command.Revoke(name)));
         majority.changes().signal();
         List<String> valid = validTokens();
@@ -92,7 +96,10 @@ record RepairApi(Majority majority, Peers peers, Supplier<Leadership> leadership
                 learnt,
                 publisher.shownSeries(),
                 Lists.map(majority.read(LedgerView::projects), Project::name),
-                Stream.concat(before.stream(), doubted.stream()).distinct().filter(name -> !valid.contains(name)).toList(),
+                Stream.concat(before.stream(), doubted.stream())
+                        .distinct()
+                        .filter(name -> !valid.contains(name))
+                        .toList(),
                 valid);
     }
 

@@ -114,8 +114,8 @@ public final class LocalS3 {
     /** Opens a bucket to all, so that a proxy can drop headers which a signature would cover. */
     public S3Store withoutKeys(String bucket, URI proxy) {
         store().call(
-                "set a policy",
-                client -> client.putBucketPolicy(it -> it.bucket(bucket).policy("""
+                        "set a policy",
+                        client -> client.putBucketPolicy(it -> it.bucket(bucket).policy("""
                 {"Version": "2012-10-17", "Statement": [
                   {"Effect": "Allow", "Principal": "*", "Action": "s3:ListBucket", "Resource": "arn:aws:s3:::%1$s"},
                   {"Effect": "Allow", "Principal": "*", "Action": ["s3:GetObject", "s3:PutObject"],

@@ -337,15 +337,24 @@ class RolesTest {
 
     @Test
     void theErrorOfAQueryShowsItsValuesOnlyToItsAsker() throws IOException {
-        Files.writeString(Files.createDirectories(folder.resolve("rates")).resolve("rates.csv"), "customer,rate\nRival,1\n");
+        Files.writeString(
+                Files.createDirectories(folder.resolve("rates")).resolve("rates.csv"), "customer,rate\nRival,1\n");
         Http operator = new Http(leader(), clusterToken);
-        Map<String, String> failing =
-                Map.of("sql", "SELECT customer::INT FROM 'rates.csv'", "input", folder.resolve("rates").toString());
-        String query = "/v1/runs/" + ok(operator.post("/v1/queries", failing)).path("key").asString();
-        assertThat(ok(operator.get(query + "?wait=600")).path("error").asString()).contains("Rival");
+        Map<String, String> failing = Map.of(
+                "sql",
+                "SELECT customer::INT FROM 'rates.csv'",
+                "input",
+                folder.resolve("rates").toString());
+        String query = "/v1/runs/"
+                + ok(operator.post("/v1/queries", failing)).path("key").asString();
+        assertThat(ok(operator.get(query + "?wait=600")).path("error").asString())
+                .contains("Rival");
 
-        String shown = new Http(leader(), tokens.get(TokenRole.READER)).get(query).body();
-        ExpectedToFail.because("every reader sees why a run has failed", () -> assertThat(shown).doesNotContain("Rival"));
+        String shown =
+                new Http(leader(), tokens.get(TokenRole.READER)).get(query).body();
+        ExpectedToFail.because(
+                "every reader sees why a run has failed",
+                () -> assertThat(shown).doesNotContain("Rival"));
     }
 
     @Test
