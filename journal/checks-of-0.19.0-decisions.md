@@ -13,6 +13,7 @@ An independent tester (a model) read these changes, and tried them on real proce
 - Four earlier scripts on repeated cancellations, repeated forgetting and a retirement on a full warehouse. The one on a late copy of a cancellation needed a longer wait for its run.
 - The repeats of a refused `retire` and `revoke` left a later run and token alone.
 - Eleven ways to name a file outside a local cluster's shared root were refused, each as a query and as a trial. So was a mount.
+- With one coordinator down and the leader 26 hours ahead, a night was turned away with both clocks in the answer. Once the clock was right, it was billed with the right date.
 - No route showed a reader a value of another's query that had succeeded.
 - A record of 3,090 requests, 33 runs and 27 faults showed no loss, no repeated number and no wrong row. Its checker had five complaints about two rules that changed on purpose: the catalog serves copies, and reading a replaced run takes `--read-replaced`.
 
@@ -25,5 +26,5 @@ An independent tester (a model) read these changes, and tried them on real proce
 
 ## Not tried
 
-Real coordinators with different clocks, a loss of power, and the faults of one machine were only read.
+The changes for a loss of power, for preparing and for the faults of one machine were only read.
 One lead comes from reading: the mark of what a member has synced follows what it has applied, and is not synced itself. So a sector that a disk loses from an acknowledged entry beyond that mark would pass for a torn write.
