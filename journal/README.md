@@ -267,6 +267,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [An independent check of 0.17.0](independent-check-of-0.17.0.md)
 - [An independent check of 0.18.0](independent-check-of-0.18.0.md)
 - [The checks of 0.18.0](checks-of-0.18.0.md)
+- [The checks of 0.19.0](checks-of-0.19.0.md), which link to those of each group of fixes
 
 ## Overturned
 

@@ -104,7 +104,11 @@ class DeliveryTest {
         Path orders = Files.createDirectories(office.input.resolve("orders"));
         String records = "id,x,kg\n1,x,1\n2,x,2\n3,x,3\n%s4,y,7\n5,y,7\n6,y,7\n7,y,7\n8,y,7\n";
         Files.writeString(orders.resolve("8f3a.csv"), records.formatted(",,6\n"));
-        assertThat(office.submit("first", sql).path("error").asString()).contains("orders_", "NULL");
+        assertThat(office.submit("total", sql).path("error").asString()).contains("',,6' is the total");
+        assertThat(office.submit("first", sql.replace("types =", "only_records = true, types ="))
+                        .path("error")
+                        .asString())
+                .contains("orders_", "NULL");
 
         Files.copy(Files.writeString(orders.resolve("8f3a.csv"), records.formatted("")), orders.resolve("91bc.csv"));
         assertThat(office.submit("unlisted", sql).path("error").asString()).contains("is a copy of");
