@@ -87,6 +87,7 @@ class BackupStoriesTest {
         List<String> wrapper = onS3 ? LocalS3.shared().wrapper() : List.of();
         try (Outpost cluster = new Outpost(folder, backups.warehouse(), wrapper, Map.of())) {
             Node worker = cluster.startWorker("w0", wrapper, Map.of());
+            cluster.awaitWorker("w0", seen -> seen.path("alive").asBoolean(false));
             Random random = new Random(2L * STORY + (onS3 ? 1 : 0));
             int steps = tell(cluster, backups, random);
             Files.move(folder.resolve("home"), folder.resolve("notes"));

@@ -178,7 +178,7 @@ class MeaningTest {
             strings = {
                 "CREATE TABLE t AS FROM n WHERE customer <> 5",
                 "CREATE TABLE t AS FROM n WHERE region <> 1",
-                "CREATE TABLE t AS SELECT no FROM n JOIN e USING (customer)",
+                "CREATE TABLE t AS SELECT no FROM n JOIN (SELECT DISTINCT customer FROM e) USING (customer)",
                 "CREATE TABLE t AS SELECT customer, CASE WHEN region <> 1 THEN 'No. ' || no END FROM n",
                 "CREATE TABLE t AS SELECT customer, list(no) FILTER (region <> 1) FROM n GROUP BY ALL",
                 "CREATE TABLE t AS SELECT customer, max(no) FILTER (region <> 1) FROM n GROUP BY ALL",
