@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.reckon</groupId>
   <artifactId>reckon</artifactId>
-  <version>0.19.0</version>
+  <version>0.20.0</version>
   <packaging>pom</packaging>
   <description>A distributed engine for batch SQL pipelines</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.reckon</groupId>
     <artifactId>reckon</artifactId>
-    <version>0.19.0</version>
+    <version>0.20.0</version>
   </parent>
   <artifactId>reckon-simulator</artifactId>
   <description>The scheduler, exchange, ledger and commit on a virtual clock</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.reckon</groupId>
     <artifactId>reckon</artifactId>
-    <version>0.19.0</version>
+    <version>0.20.0</version>
   </parent>
   <artifactId>reckon-stores</artifactId>
   <description>Lists and reads the files of folders and of S3</description>

@@ -20,7 +20,7 @@ import reckon.plan.Installation;
 @Execution(ExecutionMode.CONCURRENT)
 @ResourceLock("ReleaseTest")
 class ReleaseTest {
-    private static final Path ARCHIVE = Installation.home().resolve("target/reckon-0.19.0.tar.gz");
+    private static final Path ARCHIVE = Installation.home().resolve("target/reckon-0.20.0.tar.gz");
     private static final Pattern LINK = Pattern.compile("]\\(([^):# ]+)[)#]");
 
     @Test
