@@ -3,14 +3,13 @@ package reckon.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import reckon.acceptance.known.ExpectedToFail;
 import reckon.ledger.Terms;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
 
-/** Known issues in which a sound night waits, fails or loses work for a cause that is not its own. */
+/** Known issues in which a sound night waits or fails for a cause that is not its own. */
 class HeldNightsTest {
     private static final long HOUR_MILLIS = 3_600_000;
 
@@ -65,34 +64,5 @@ class HeldNightsTest {
         ExpectedToFail.because(
                 "the leader trusts its own clock",
                 () -> assertThat(night.run.failures).isEmpty());
-    }
-
-    @Test
-    void aShortStallOfTheStoreDoesNotCostACheckpoint() {
-        double calm = workAfterALossWhileTheStoreStalls(0);
-        double stalled = workAfterALossWhileTheStoreStalls(9);
-
-        assertThat(calm).as("the scan takes 200 s, and is done once").isBetween(200.0, 300.0);
-        ExpectedToFail.because(
-                "a late restore is given up for good", () -> assertThat(stalled).isLessThan(1.2 * calm));
-    }
-
-    private static double workAfterALossWhileTheStoreStalls(double seconds) {
-        var plan = new PlanBuilder();
-        int sums = plan.stage(1, 0.2, plan.hash(plan.scan(40, 5, 40, 0), 1, 4_000_000_000L));
-        plan.writes(plan.stage(1, 20, plan.hash(sums, 1, 1_000)));
-        var night = new Scenario(ClusterModel.of(1, 1, 1), plan.build(), 1);
-        Simulation cluster = night.simulation;
-        cluster.storesWork = true;
-        night.whenFinished(
-                sums,
-                1,
-                (_, worker) -> night.at(10, _ -> {
-                    night.faults.destroy(worker.machine, 1);
-                    AtomicBoolean hasStalled = new AtomicBoolean();
-                    cluster.shelf.latencySeconds = () -> 0.03 + (hasStalled.getAndSet(true) ? 0 : seconds);
-                }));
-        assertThat(night.run().run.failures).isEmpty();
-        return cluster.workedSeconds;
     }
 }

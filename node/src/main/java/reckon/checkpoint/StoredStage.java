@@ -9,10 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reckon.exchange.Checkpoint;
 import reckon.exchange.Page;
 import reckon.plan.ReckonException;
@@ -104,15 +107,18 @@ public final class StoredStage {
         return chunk.array();
     }
 
-    /** Hands over the task's pages in their order, and returns its result. At a miss it fails, perhaps after some pages. */
+    /** Hands over the task's pages in their order, and returns its result. It may fail after some pages, by the kind DATA if the task is gone or damaged. */
     public Result restore(int task, String place, Pages pages, BooleanSupplier isCancelled) {
-        Map<Name, Entry> index = shelf.index(group, List.of(place));
+        var trouble = new AtomicReference<@Nullable Exception>();
+        Shelf watched = shelf.telling(trouble::set);
+        Supplier<ReckonException> miss = () -> miss(trouble.get());
+        Map<Name, Entry> index = watched.index(group, List.of(place));
         Function<Name, Entry> entry =
-                name -> Optional.ofNullable(index.get(name)).orElseThrow(StoredStage::miss);
-        Head head = headOf(shelf.read(group, List.of(entry.apply(name(task, Kind.HEAD, 0))))
+                name -> Optional.ofNullable(index.get(name)).orElseThrow(miss);
+        Head head = headOf(watched.read(group, List.of(entry.apply(name(task, Kind.HEAD, 0))))
                 .next()
-                .orElseThrow(StoredStage::miss));
-        Iterator<Optional<byte[]>> chunks = shelf.read(
+                .orElseThrow(miss));
+        Iterator<Optional<byte[]>> chunks = watched.read(
                 group,
                 IntStream.range(0, head.chunks())
                         .mapToObj(chunk -> entry.apply(name(task, Kind.CHUNK, chunk)))
@@ -121,7 +127,7 @@ public final class StoredStage {
             if (isCancelled.getAsBoolean()) {
                 throw new ReckonException(ReckonException.Kind.TRANSIENT, "The attempt was cancelled");
             }
-            ByteBuffer chunk = ByteBuffer.wrap(chunks.next().orElseThrow(StoredStage::miss));
+            ByteBuffer chunk = ByteBuffer.wrap(chunks.next().orElseThrow(miss));
             while (chunk.hasRemaining()) {
                 int output = chunk.getInt();
                 int partition = chunk.getInt();
@@ -133,8 +139,10 @@ public final class StoredStage {
         return head.result();
     }
 
-    private static ReckonException miss() {
-        return new ReckonException(ReckonException.Kind.TRANSIENT, "it is gone or damaged, or the store is away");
+    private static ReckonException miss(@Nullable Exception trouble) {
+        return trouble == null
+                ? new ReckonException(ReckonException.Kind.DATA, "it is gone or damaged")
+                : new ReckonException(ReckonException.Kind.TRANSIENT, String.valueOf(trouble.getMessage()), trouble);
     }
 
     public void keep(String run, List<Result> results, Path scratch) {

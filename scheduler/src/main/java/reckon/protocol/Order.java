@@ -167,7 +167,7 @@ public sealed interface Order {
      *
      * @param number above the id of every attempt so far, and below all later ones
      * @param live in ascending order, the attempts that it does not count yet
-     * @param liveMillis for how long each of those has worked, in a tally that is stored
+     * @param liveMillis for how long each of those has worked, if it is lost or the tally is stored
      */
     record Tally(
             String run,
@@ -177,11 +177,7 @@ public sealed interface Order {
             int attempts,
             long taskMillis,
             long speculativeMillis)
-            implements InRun {
-        public Tally withLiveMillis(long[] millis) {
-            return new Tally(run, number, live, millis, attempts, taskMillis, speculativeMillis);
-        }
-    }
+            implements InRun {}
 
     /** Other workers' finished attempts, of which the next leader is to be told. */
     record Remember(String run, List<Result> results) implements InRun {}

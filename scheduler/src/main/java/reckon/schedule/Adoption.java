@@ -17,11 +17,6 @@ import reckon.schedule.AttemptView.State;
  * needed stays wanted, and its next attempt restores its blocks. What is needed and has no stored blocks is computed.
  */
 final class Adoption {
-    /** A restoring attempt is given up for computing once it has taken so long, and as long as its task did on top. */
-    private static final long RESTORE_PATIENCE_MILLIS = 5_000;
-
-    private static final long SLOWEST_BYTES_A_MILLISECOND = 2_000;
-
     private final Run run;
     private final Lineage lineage;
     private final Results results;
@@ -115,34 +110,5 @@ final class Adoption {
 
     static long bytesOf(Result result) {
         return result.report().sent().stream().mapToLong(sent -> sent.bytes()).sum();
-    }
-
-    void tick() {
-        if (run.hasStoredWork) {
-            run.live.stream().filter(this::isLate).toList().forEach(attempt -> {
-                run.members.send(attempt.member, new Order.Cancel(run.name, attempt.id));
-                failed(attempt, "it takes too long");
-            });
-        }
-    }
-
-    private boolean isLate(Attempt attempt) {
-        Task task = attempt.task;
-        Result known = task.origin != null ? task.origin.result() : task.finished;
-        return attempt.restores
-                && known != null
-                && attempt.workedMillis(run.now)
-                        > RESTORE_PATIENCE_MILLIS + known.millis() + bytesOf(known) / SLOWEST_BYTES_A_MILLISECOND;
-    }
-
-    /** It counts against neither the task nor the worker. */
-    void failed(Attempt attempt, String cause) {
-        Task task = attempt.task;
-        run.close(attempt, State.OVERTAKEN, "could not restore it: " + cause);
-        run.note(task + " is computed, since its stored output is of no use: " + cause);
-        task.stored = null;
-        task.restoreFailed = true;
-        task.excused++;
-        lineage.consider(task);
     }
 }

@@ -10,13 +10,17 @@ final class Lookout {
     /** The reports of several workers share a look. */
     private static final long NEXT_LOOK_MILLIS = 100;
 
+    private static final long LONGEST_PAUSE_MILLIS = 16_000;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final StoredWork work;
     private final long firstMillis;
     private boolean hasLooked;
 
-    /** A store that is away looks like an empty one. */
+    /** It doubles with each look that the store fails. */
+    private long pauseMillis = FIRST_LOOK_MILLIS;
+
     private boolean mayHaveMissed;
 
     private long dueMillis = NEVER;
@@ -47,10 +51,10 @@ final class Lookout {
         if (!hasLooked && run.now >= firstMillis && run.workedMillis() >= FIRST_LOOK_MILLIS) {
             dueMillis = run.now;
         }
-        if (mayHaveMissed && run.hasStoredWork) {
-            // The run has stored something itself, so the store answers now.
+        if (mayHaveMissed) {
             mayHaveMissed = false;
-            lookAgain(run.now);
+            dueMillis = Math.min(dueMillis, run.now + pauseMillis);
+            pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
         }
         lookIfDue(run.now);
     }
@@ -58,15 +62,12 @@ final class Lookout {
     private void lookIfDue(long now) {
         if (now >= dueMillis && !isLooking) {
             dueMillis = NEVER;
-            boolean isFirst = !hasLooked;
             hasLooked = true;
             isLooking = true;
             work.find(answer -> {
                 isLooking = false;
                 found = answer;
-                mayHaveMissed = isFirst
-                        && answer.stages().stream()
-                                .allMatch(stage -> stage.tasks().isEmpty());
+                mayHaveMissed = !answer.isWhole();
             });
         }
     }

@@ -43,6 +43,7 @@ final class RunDriver {
     private final LateCopies lateCopies;
     private final Lookout lookout;
     private final Adoption adoption;
+    private final Restores restores;
     private final Checkpoints checkpoints;
     private final Standstill standstill;
     private long unhinderedMillis;
@@ -76,6 +77,7 @@ final class RunDriver {
         lateCopies = new LateCopies(run, placement, lineage);
 
         adoption = new Adoption(run, lineage, results);
+        restores = new Restores(run, lineage, placement);
         checkpoints = new Checkpoints(run, lookout.work());
         begin = new Order.Begin(
                 run.shape, run.effects.seal(run.name, new Work(run.request.plan(), run.request.settings()).encode()));
@@ -264,7 +266,7 @@ final class RunDriver {
         boolean mayBeOfTheCopy =
                 failure.kind() == Kind.UNREADABLE || failure.kind() == Kind.DATA || failure.kind() == Kind.FINDINGS;
         if (attempt.restores) {
-            adoption.failed(attempt, failure.cause());
+            restores.failed(attempt, failure);
         } else if (attempt.passes && failure.kind() == Kind.MEMORY) {
             run.smallness.outgrown();
             withdraw(List.of(attempt), "needs the memory of a slot");
@@ -331,7 +333,7 @@ final class RunDriver {
             return;
         }
         leaveLanesIfLarge();
-        adoption.tick();
+        restores.tick();
         checkpoints.tick();
         recovery.tick();
         spareCopies.tick();

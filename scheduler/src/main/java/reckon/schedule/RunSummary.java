@@ -79,13 +79,16 @@ final class RunSummary {
         Order.Tally total = run.tallies.total();
         long usefulMillis = 0;
         for (Attempt attempt : run.attempts.values()) {
-            if (attempt.state == State.FINISHED || (attempt.isLive() && !attempt.redo)) {
+            boolean isFirst = attempt.state == State.FINISHED || (attempt.isLive() && !attempt.redo);
+            // A new leader cannot know that the blocks which it restores were lost, but by the time that went into
+            // them.
+            if (isFirst && !(attempt.restores && sparedMillis(run, attempt.task) > 0)) {
                 usefulMillis += attempt.workedMillis(run.now);
             }
         }
         for (StageState stage : run.stages) {
             for (Task task : stage.tasks) {
-                usefulMillis += task.origin == null ? 0 : run.tallies.sparedMillis(task.origin);
+                usefulMillis += sparedMillis(run, task);
             }
         }
         long redoneMillis = Math.max(0, total.taskMillis() - total.speculativeMillis() - usefulMillis);
@@ -107,6 +110,10 @@ final class RunSummary {
                 total.speculativeMillis() / 1000.0,
                 run.fetches.bytes(),
                 run.fetches.reusedFiles(run.request.plan().sources()));
+    }
+
+    private static long sparedMillis(Run run, Task task) {
+        return task.origin == null ? 0 : run.tallies.sparedMillis(task.origin);
     }
 
     /** A source that several stages scan counts once, so that the figure does not depend on the plan. */

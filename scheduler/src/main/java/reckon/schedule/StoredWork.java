@@ -37,8 +37,9 @@ public interface StoredWork {
     /**
      * @param stages all that may be stored
      * @param tally the latest that this run has stored
+     * @param isWhole false if the store has failed a request, so that it may have more
      */
-    record Found(List<Stage> stages, Order.@Nullable Tally tally) {}
+    record Found(List<Stage> stages, Order.@Nullable Tally tally, boolean isWhole) {}
 
     /** The answer is given later, on the scheduler's thread. */
     void find(Consumer<Found> then);

@@ -1,12 +1,14 @@
 package reckon.schedule;
 
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.protocol.Order.Tally;
 import reckon.protocol.Result;
-import reckon.protocol.RunShape.Peer;
 import reckon.schedule.AttemptView.State;
 
 /**
@@ -17,6 +19,13 @@ final class Tallies {
     private static final int KEEPERS = 3;
     private static final long LEAST_PAUSE_MILLIS = 100;
     private static final int ATTEMPTS_A_MILLISECOND_OF_PAUSE = 50;
+
+    /** What a tally says of the attempts that are under way. */
+    private enum Running {
+        LISTED,
+        TIMED,
+        COUNTED
+    }
 
     private final Run run;
     private Tally inherited;
@@ -41,29 +50,24 @@ final class Tallies {
             return;
         }
         nextMillis = run.now + LEAST_PAUSE_MILLIS + run.attempts.size() / ATTEMPTS_A_MILLISECOND_OF_PAUSE;
-        Tally tally = count(run.members.nextAttemptId(), false);
-        if (tally.attempts() == left.attempts()) {
+        Tally tally = count(run.members.nextAttemptId(), Running.LISTED);
+        if (tally.attempts() == left.attempts() && Arrays.equals(tally.liveMillis(), left.liveMillis())) {
             return;
         }
         left = tally;
-        List<Peer> roster = run.shape.roster();
+        List<Member> alive = run.shape.roster().stream()
+                .flatMap(peer -> Stream.ofNullable(run.members.alive(peer.address())))
+                .toList();
         turn++;
-        for (int keeper = 0; keeper < Math.min(KEEPERS, roster.size()); keeper++) {
-            int place = (turn + keeper * Math.max(1, roster.size() / KEEPERS)) % roster.size();
-            Member member = run.members.alive(roster.get(place).address());
-            if (member != null) {
-                run.members.send(member, tally);
-            }
+        for (int keeper = 0; keeper < Math.min(KEEPERS, alive.size()); keeper++) {
+            run.members.send(alive.get((turn + keeper * Math.max(1, alive.size() / KEEPERS)) % alive.size()), tally);
         }
     }
 
     /** All workers may be lost with the leader. */
     void keepIn(StoredWork work) {
         if (!run.live.isEmpty()) {
-            Tally tally = count(run.members.nextAttemptId(), false);
-            work.keep(tally.withLiveMillis(Arrays.stream(tally.live())
-                    .map(id -> Objects.requireNonNull(run.attempts.get(id)).workedMillis(run.now))
-                    .toArray()));
+            work.keep(count(run.members.nextAttemptId(), Running.TIMED));
         }
     }
 
@@ -81,7 +85,7 @@ final class Tallies {
 
     /** For the next execution to count on from. */
     Tally closing() {
-        return count(run.members.nextAttemptId(), true);
+        return count(run.members.nextAttemptId(), Running.COUNTED);
     }
 
     void countOnFrom(Tally closing) {
@@ -90,36 +94,51 @@ final class Tallies {
 
     /** Of all attempts so far, the running ones included. */
     Tally total() {
-        return count(0, true);
+        return count(0, Running.COUNTED);
     }
 
-    private Tally count(long number, boolean withLive) {
+    /**
+     * A lost attempt may come back with a paused worker, and will then have taken longer. So it stays out of the totals, and is
+     * listed with its time, for a later leader that hears no more of it.
+     */
+    private Tally count(long number, Running running) {
         int attempts = inherited.attempts();
         long taskMillis = inherited.taskMillis();
         long speculativeMillis = inherited.speculativeMillis();
+        SortedMap<Long, Long> open = new TreeMap<>();
         for (int place = 0; place < inherited.live().length; place++) {
-            if (inherited.liveMillis()[place] > 0
-                    && !run.attempts.containsKey(inherited.live()[place])) {
-                // It was lost with its worker and its leader.
-                attempts++;
-                taskMillis += inherited.liveMillis()[place];
+            if (!run.attempts.containsKey(inherited.live()[place])) {
+                open.put(inherited.live()[place], inherited.liveMillis()[place]);
             }
         }
         for (Attempt attempt : run.attempts.values()) {
-            if (attempt.startedMillis >= 0 && !isInherited(attempt) && (withLive || !attempt.isLive())) {
-                long millis = attempt.workedMillis(run.now);
+            if (isInherited(attempt)) {
+                continue;
+            }
+            long millis = attempt.workedMillis(run.now);
+            boolean hasStarted = attempt.startedMillis >= 0;
+            if (attempt.isLive() && running != Running.COUNTED) {
+                open.put(attempt.id, running == Running.TIMED ? millis : 0);
+            } else if (hasStarted && attempt.state == State.LOST) {
+                open.put(attempt.id, Math.max(1, millis));
+            } else if (hasStarted) {
                 attempts++;
                 taskMillis += millis;
                 speculativeMillis += attempt.state == State.OVERTAKEN && !attempt.redo ? millis : 0;
             }
         }
-        long[] live = run.live.stream()
-                .filter(attempt -> !isInherited(attempt))
-                .mapToLong(attempt -> attempt.id)
-                .sorted()
-                .toArray();
+        if (running == Running.COUNTED) {
+            attempts +=
+                    (int) open.values().stream().filter(millis -> millis > 0).count();
+            taskMillis += open.values().stream().mapToLong(Long::longValue).sum();
+            open.clear();
+        }
+        return new Tally(
+                run.name, number, longs(open.keySet()), longs(open.values()), attempts, taskMillis, speculativeMillis);
+    }
 
-        return new Tally(run.name, number, live, new long[live.length], attempts, taskMillis, speculativeMillis);
+    private static long[] longs(Collection<Long> values) {
+        return values.stream().mapToLong(Long::longValue).toArray();
     }
 
     private boolean isInherited(Attempt attempt) {

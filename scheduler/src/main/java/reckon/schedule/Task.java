@@ -137,6 +137,12 @@ final class Task {
         return holders.stream().filter(Holder::whole).findFirst();
     }
 
+    /** That of the attempt which computed it, whether in this run or for the shelf. */
+    @Nullable
+    Result knownResult() {
+        return origin != null ? origin.result() : finished;
+    }
+
     boolean canBeStored() {
         return finished != null && !lacksBlocks && hasWholeHolder();
     }

@@ -54,6 +54,7 @@ final class Consensus {
     private @Nullable SimulatedCoordinator leader;
     private long term;
     private long index;
+    private long lostIndex;
     private double electionSeconds;
 
     Consensus(Simulation simulation) {
@@ -183,6 +184,7 @@ final class Consensus {
         List<Entry> tail = log.subList(safe + (int) (keptShare * (log.size() - safe)), log.size());
         List<Command> lost = Lists.map(tail, Entry::command);
         tail.clear();
+        lostIndex = Math.max(lostIndex, index);
         // Runs are numbered by their decisions, so an old leader may take a new run for one that it has seen fail.
         index = log.getLast().index();
         ledger = new LedgerState();
@@ -190,6 +192,13 @@ final class Consensus {
         simulation.promises.goBackTo(ledger.view());
         var _ = apply(new Command.BeginEra(++era));
         return lost;
+    }
+
+    /** As later runs would. Until the log has passed its number, a run whose admission was lost could still be a new one. */
+    void passLostEntries() {
+        while (index < lostIndex) {
+            var _ = apply(new Command.NoOp());
+        }
     }
 
     private void endTerm() {

@@ -24,14 +24,13 @@ import reckon.simulator.SimulatedPage.Content;
 
 /** The stored work of all runs. Damage is a miss, as the real shelf's checksums make it. */
 final class SimulatedShelf {
-    static final double BYTES_A_SECOND = 80e6;
-
     record Part(int output, int partition, Content content) {}
 
     record Entry(StoredWork.Task task, List<Part> parts) {}
 
     /* For scenarios to set. */
     DoubleSupplier latencySeconds = () -> 0.03;
+    double bytesASecond = 80e6;
     BooleanSupplier fails = () -> false;
 
     /** Plants a fault: what has read a choice is stored like any other stage. */
@@ -85,8 +84,7 @@ final class SimulatedShelf {
     }
 
     Optional<Entry> get(Order.Restore restore, int task) {
-        return Optional.ofNullable(group(restore.stage()).get(restore.place() + "/" + task))
-                .filter(_ -> !fails.getAsBoolean());
+        return Optional.ofNullable(group(restore.stage()).get(restore.place() + "/" + task));
     }
 
     private Map<String, Entry> group(NamedStage stage) {
@@ -143,10 +141,12 @@ final class SimulatedShelf {
     private StoredWork.Found found(String run) {
         String runId = RunRequest.runIdOf(run);
         List<StoredWork.Stage> stages = new ArrayList<>();
+        boolean isWhole = true;
         for (NamedStage stage : simulation.submissionOf(runId).tasksOf(run).names(runId, namesReadersOfChoices)) {
             Map<Integer, StoredWork.Task> tasks = new TreeMap<>();
-            for (Entry entry :
-                    fails.getAsBoolean() ? List.<Entry>of() : group(stage).values()) {
+            boolean hasFailed = fails.getAsBoolean();
+            isWhole &= !hasFailed;
+            for (Entry entry : hasFailed ? List.<Entry>of() : group(stage).values()) {
                 StoredWork.Task task = entry.task();
                 tasks.merge(task.result().task(), task, (old, next) -> next.place() == null ? old : next);
             }
@@ -156,6 +156,6 @@ final class SimulatedShelf {
                             .map(task -> new StoredWork.Task(witnessedIn(run, task.result()), task.run(), task.place()))
                             .toList()));
         }
-        return new StoredWork.Found(stages, tallies.get(runId));
+        return new StoredWork.Found(stages, tallies.get(runId), isWhole);
     }
 }

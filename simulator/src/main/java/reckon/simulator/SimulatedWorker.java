@@ -189,15 +189,18 @@ final class SimulatedWorker extends Node implements WorkerEffects {
     private void restore(Job job, Order.Restore stored) {
         SimulatedShelf shelf = simulation.shelf;
         long startMillis = events.millis();
-        SimulatedShelf.Entry entry = shelf.get(stored, job.task()).orElse(null);
+        boolean isAway = shelf.fails.getAsBoolean();
+        SimulatedShelf.Entry entry =
+                isAway ? null : shelf.get(stored, job.task()).orElse(null);
         double seconds = shelf.latencySeconds.getAsDouble()
-                + (entry == null ? 0 : SimulatedShelf.bytesOf(entry.parts()) / SimulatedShelf.BYTES_A_SECOND);
+                + (entry == null ? 0 : SimulatedShelf.bytesOf(entry.parts()) / shelf.bytesASecond);
         long untilMicros = events.micros() + Events.micros(seconds);
         after(
                 0,
                 () -> proceed(job, untilMicros, () -> {
                     if (entry == null || machine.diskFull) {
-                        core.failed(job, Kind.TRANSIENT, "It is not on the shelf", events.millis());
+                        Kind kind = isAway ? Kind.TRANSIENT : entry == null ? Kind.DATA : Kind.DISK_FULL;
+                        core.failed(job, kind, "It was not restored", events.millis());
                         return;
                     }
                     entry.parts()
@@ -215,7 +218,7 @@ final class SimulatedWorker extends Node implements WorkerEffects {
                 .flatMap(task -> task.parts().stream())
                 .mapToLong(part -> part.page().bytes())
                 .sum();
-        double seconds = simulation.shelf.latencySeconds.getAsDouble() + bytes / SimulatedShelf.BYTES_A_SECOND;
+        double seconds = simulation.shelf.latencySeconds.getAsDouble() + bytes / simulation.shelf.bytesASecond;
         after(
                 seconds,
                 () -> core.stored(

@@ -209,6 +209,7 @@ final class RandomStore {
 
     /** Once all is calm, the ledger knows what is visible, failures have their records, and staging is empty. */
     void checkAllIsSettled() {
+        simulation.consensus.passLostEntries();
         if (!simulation.events.runUntil(this::isSettled, 3 * LONG_OUTAGE_SECONDS)) {
             throw new BrokenPromise("The ledger and the warehouse do not settle: " + faults.fired);
         }

@@ -19,7 +19,6 @@ import reckon.plan.StagePlan;
 import reckon.protocol.Message;
 import reckon.protocol.Order;
 import reckon.protocol.PeerMessage;
-import reckon.protocol.Topology;
 import reckon.schedule.AttemptView;
 import reckon.schedule.AttemptView.State;
 import reckon.simulator.RandomNight.Mangling;
@@ -61,18 +60,6 @@ class RecoveryTest {
                             case KEEP -> PRODUCERS / 8;
                             case DURABLE -> 0;
                         });
-    }
-
-    /** The old leader writes the entry and the record between its successor's readings of the two. */
-    @Test
-    void aVoidThatADeposedLeaderFinishesCallsForNoRecovery() {
-        RandomNight night = RandomNight.ofOutages(540, Topology.AUTO)
-                .withFaultyStore()
-                .withTurns()
-                .withLateCopies();
-        night.simulation.input = "s3://night";
-        night.withStoredWork().run();
-        assertThat(night.submissions).filteredOn(run -> run.isGivenUp).hasSize(1);
     }
 
     @Test

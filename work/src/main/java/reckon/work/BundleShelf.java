@@ -10,12 +10,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 
 /** A shelf with one object for each bundle. */
-record BundleShelf(ShelfObjects objects, Scope scope) implements Shelf {
+record BundleShelf(ShelfObjects objects, Scope scope, Consumer<Exception> trouble) implements Shelf {
     private static final int REQUESTS = 64;
 
     private static final int MOST_SMALL_BUNDLES = 16;
@@ -23,10 +24,20 @@ record BundleShelf(ShelfObjects objects, Scope scope) implements Shelf {
 
     private record Listed(String path, BundleId id) {}
 
+    BundleShelf(ShelfObjects objects, Scope scope) {
+        this(objects, scope, _ -> {});
+    }
+
+    @Override
+    public Shelf telling(Consumer<Exception> listener) {
+        return new BundleShelf(objects, scope, listener);
+    }
+
     @Override
     public Map<Name, Entry> index(Name group) {
-        List<String> paths =
-                new Misses().attempt(() -> objects.list(group.sha256(), "")).orElse(List.of());
+        List<String> paths = new Misses(trouble)
+                .attempt(() -> objects.list(group.sha256(), ""))
+                .orElse(List.of());
         return index(group, Lists.map(paths, BundleShelf::bundleOf));
     }
 
@@ -44,7 +55,7 @@ record BundleShelf(ShelfObjects objects, Scope scope) implements Shelf {
                     .find(id.toString())
                     .ifPresentOrElse(index -> indexes.put(id.toString(), index), () -> unseen.add(id));
         }
-        Misses misses = new Misses();
+        Misses misses = new Misses(trouble);
         List<Optional<byte[]>> fetched = Requests.map(
                 unseen,
                 REQUESTS,
@@ -69,7 +80,7 @@ record BundleShelf(ShelfObjects objects, Scope scope) implements Shelf {
 
     @Override
     public Iterator<Optional<byte[]>> read(Name group, List<Entry> entries, LongConsumer fetched) {
-        return new EntryReader(objects, group, entries, fetched);
+        return new EntryReader(objects, group, entries, fetched, new Misses(trouble));
     }
 
     @Override
@@ -103,7 +114,7 @@ record BundleShelf(ShelfObjects objects, Scope scope) implements Shelf {
     /** The new bundle is as old as the oldest, so that nothing outlasts its time. */
     @Override
     public void compact(Name group, Path scratch) {
-        Misses misses = new Misses();
+        Misses misses = new Misses(trouble);
         List<BundleId> small = Lists.filter(
                 idsOf(misses.attempt(() -> objects.list(group.sha256(), "")).orElse(List.of())),
                 id -> id.bytes() < SMALL_BYTES);

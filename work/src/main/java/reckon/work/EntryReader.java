@@ -26,13 +26,14 @@ final class EntryReader implements Iterator<Optional<byte[]>> {
     private final Name group;
     private final List<Entry> entries;
     private final LongConsumer fetched;
-    private final Misses misses = new Misses();
+    private final Misses misses;
     private final Deque<Request> underWay = new ArrayDeque<>();
     private Iterator<Optional<byte[]>> arrived = Collections.emptyIterator();
     private int requested;
     private long bytesUnderWay;
 
-    EntryReader(ShelfObjects objects, Name group, List<Entry> entries, LongConsumer fetched) {
+    EntryReader(ShelfObjects objects, Name group, List<Entry> entries, LongConsumer fetched, Misses misses) {
+        this.misses = misses;
         this.objects = objects;
         this.group = group;
         this.entries = entries;

@@ -1,10 +1,12 @@
 package reckon.work;
 
 import java.io.File;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -39,6 +41,9 @@ record FolderObjects(Path root) implements ShelfObjects {
             file.seek(offset);
             file.readFully(bytes);
             return bytes;
+        } catch (FileNotFoundException e) {
+            // It stands for any error of the folder.
+            throw Files.notExists(root.resolve(path)) ? new NoSuchFileException(path) : e;
         }
     }
 

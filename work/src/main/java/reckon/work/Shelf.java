@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import reckon.plan.RunSettings;
@@ -51,6 +52,11 @@ public interface Shelf {
     }
 
     Scope scope();
+
+    /** The same shelf, which tells on any thread of each miss that comes of the store's trouble, and not of what is gone or damaged. */
+    default Shelf telling(Consumer<Exception> trouble) {
+        return this;
+    }
 
     default Name name(Record parts) {
         return name(parts, UnaryOperator.identity());

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,9 @@ class ShelfTest {
             List<Entry> entries = store(closed, 0, 2, 10);
             refuses.set(true);
 
+            List<Exception> trouble = new CopyOnWriteArrayList<>();
+            assertThat(read(closed.telling(trouble::add), entries)).containsOnly(Optional.empty());
+            assertThat(trouble).isNotEmpty();
             assertThat(closed.index(GROUP)).isEmpty();
             assertThat(closed.marked(GROUP, Mark.NONE)).isEmpty();
             assertThat(read(closed, entries)).containsOnly(Optional.empty());
@@ -66,6 +70,21 @@ class ShelfTest {
                 bundle.add(name(2), bytes(2, 10));
                 assertThat(bundle.finishOrDrop()).isEmpty();
             }
+        }
+    }
+
+    @Test
+    void whatIsGoneIsNoTroubleOfTheStore() throws IOException {
+        LocalS3 s3 = LocalS3.shared();
+        for (Shelf real : List.of(
+                Shelf.of(folder.resolve("warehouse").toString(), SCOPE),
+                new BundleShelf(new S3Objects(s3.store(), s3.newBucket().resolve("work")), SCOPE))) {
+            List<Entry> entries = store(real, 0, 2, 10);
+            real.clear();
+            List<Exception> trouble = new CopyOnWriteArrayList<>();
+
+            assertThat(read(real.telling(trouble::add), entries)).containsOnly(Optional.empty());
+            assertThat(trouble).isEmpty();
         }
     }
 

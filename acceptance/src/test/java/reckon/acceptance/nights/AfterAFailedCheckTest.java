@@ -10,7 +10,7 @@ import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.known.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
-/** Known issues in what a run leaves that has failed a check. */
+/** What a run leaves that has failed a check. */
 @ExtendWith(Office.Opener.class)
 class AfterAFailedCheckTest {
     private static final Pattern SHOWN_ID = Pattern.compile("'id': (\\d+)");
@@ -43,12 +43,8 @@ class AfterAFailedCheckTest {
         for (int file = 0; file < 2; file++) {
             office.write(file + ".parquet", "SELECT hash(i, " + file + ") % 1000000 AS a FROM range(600000) t(i)");
         }
-        assertThat(goesOnFromCheckpoints(office, "tonight")).isTrue();
 
-        boolean goesOn = goesOnFromCheckpoints(office, "today");
-
-        ExpectedToFail.because(
-                "the name is taken for the clock", () -> assertThat(goesOn).isTrue());
+        assertThat(goesOnFromCheckpoints(office, "today")).isTrue();
     }
 
     /** Checkpoints are stored in the background, so one second submission may come too early for them. */

@@ -99,6 +99,7 @@ public final class InProcess implements AutoCloseable {
 
     private final Path folder;
     private final String timeZone;
+    private Instant clock = Instant.EPOCH;
     private final LocalSite site = new LocalSite();
     private final LocalExecution execution;
     private final Map<String, Path> references = new HashMap<>();
@@ -153,12 +154,16 @@ public final class InProcess implements AutoCloseable {
                 sql, (pipeline, sampled) -> Planner.plan(pipeline, statistics == null ? sampled : statistics, options));
     }
 
+    /** For later plans, but not for the reference run. */
+    public void setClock(Instant admitted) {
+        clock = admitted;
+    }
+
     /** Uses a pipeline and its statistics while its samples exist. */
     public <T> T bound(String sql, BiFunction<Pipeline, Statistics, T> use) {
         try (Catalog catalog = Catalog.shared(
                 site, input().toString(), folder.resolve("warehouse").toString())) {
-            Pipeline pipeline =
-                    Binder.bind(FILE_NAME, sql, new BindSettings(VARIABLES, Instant.EPOCH, timeZone), catalog::pin);
+            Pipeline pipeline = Binder.bind(FILE_NAME, sql, new BindSettings(VARIABLES, clock, timeZone), catalog::pin);
             try (SampledStatistics statistics = SampledStatistics.open(ReadFields.of(pipeline), catalog::sample)) {
                 return use.apply(pipeline, statistics);
             }

@@ -3,6 +3,7 @@ package reckon.acceptance.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +12,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.checkpoint.StageNames;
 import reckon.plan.Edge;
 import reckon.plan.Lists;
@@ -77,6 +80,31 @@ class StageNamesTest {
         assertThat(named(plan, "UTC", "one", false)).isEqualTo(named(plan, "UTC", "other", false));
         assertThat(named(plan, "UTC", "one", true)).doesNotContainAnyElementsOf(named(plan, "UTC", "other", true));
         assertThat(named(plan, "UTC", "", false)).doesNotContainAnyElementsOf(named(plan, "Asia/Tokyo", "", false));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "epoch_ms(now())",
+                "epoch(current_date)",
+                "epoch(today())",
+                "epoch(localtimestamp)",
+                "epoch(ago(INTERVAL 1 DAY))",
+                "epoch(age(make_timestamp(cents)))"
+            })
+    void soIsTheClockForTheStagesThatReadIt(String time) {
+        String early = RANKED.replace("cents > 5", "cents + id > " + time + " % 1000");
+        String late = RANKED.replace("sum(place * cents)", "sum(place * cents + " + time + ")");
+        List<String> earlyNames = names(early, SPREAD);
+        List<String> lateNames = names(late, SPREAD);
+        List<String> ofShops = names(RANKED.replace("> 5", "> 6"), SPREAD);
+        engine.setClock(Instant.parse("1970-01-02T00:00:00.001Z"));
+        try {
+            assertThat(Lists.filter(names(early, SPREAD), earlyNames::contains)).isSubsetOf(ofShops);
+            assertThat(names(late, SPREAD)).containsAnyElementsOf(lateNames).doesNotContain(lateNames.getLast());
+        } finally {
+            engine.setClock(Instant.EPOCH);
+        }
     }
 
     /** Each edit changes some rows and keeps others. */

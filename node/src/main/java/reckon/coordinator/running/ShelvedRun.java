@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reckon.api.PipelineRequest;
 import reckon.checkpoint.Latest;
 import reckon.checkpoint.PlanNotes;
 import reckon.checkpoint.StageNames;
@@ -23,8 +23,6 @@ import reckon.protocol.NamedStage;
 import reckon.protocol.Order;
 import reckon.protocol.Result;
 import reckon.schedule.StoredWork;
-import reckon.sql.lower.Clock;
-import reckon.sql.text.Fragment;
 import reckon.work.Shelf;
 
 /** The shelf as the scheduler sees it for one execution. Each request has a thread of its own. */
@@ -54,10 +52,8 @@ final class ShelvedRun implements StoredWork {
         this.schedulersThread = schedulersThread;
     }
 
-    /** Once it is bound, the clock is a constant like any other, so only the text shows that stages may rest on it. */
     private boolean sharesNoWork() {
-        PipelineRequest request = active.plan().request();
-        return !request.reuses() || Clock.isMentioned(Fragment.of(request.sql()));
+        return !active.plan().request().reuses();
     }
 
     @Override
@@ -65,13 +61,14 @@ final class ShelvedRun implements StoredWork {
         var _ = Parallel.start("stored-work", this::look)
                 .exceptionally(failure -> {
                     LOG.warn("Run {} goes on without stored work", settings.runId(), failure);
-                    return new Found(List.of(), null);
+                    return new Found(List.of(), null, true);
                 })
                 .thenAccept(found -> schedulersThread.execute(() -> then.accept(found)));
     }
 
     private Found look() {
-        Shelf shelf = Shelf.of(settings);
+        var isWhole = new AtomicBoolean(true);
+        Shelf shelf = Shelf.of(settings).telling(_ -> isWhole.set(false));
         var tally = Parallel.start("stored-work", () -> tallyOn(shelf).get());
         List<NamedStage> named = names;
         if (named == null) {
@@ -86,7 +83,7 @@ final class ShelvedRun implements StoredWork {
                         stage,
                         new StoredStage(shelf, stage)
                                 .find(plan.stages().get(stage.id()).tasks())));
-        return new Found(stages, Parallel.await(tally).orElse(null));
+        return new Found(stages, Parallel.await(tally).orElse(null), isWhole.get());
     }
 
     private Latest<Order.Tally> tallyOn(Shelf shelf) {
