@@ -124,7 +124,12 @@ record CoordinatorApi(
                         .announcedBy(this::announce));
         Route prepare = Route.post(
                         "/v1/prepare",
-                        request -> Optional.of(leadership.get().preparations().prepare(pipelineOf(request))))
+                        request -> Optional.of(leadership
+                                .get()
+                                .preparations()
+                                .prepare(pipelineOf(request), request.query().getOrDefault("ticket", ""))))
+                .announcedBy(request -> Optional.ofNullable(request.query().get("ticket"))
+                        .ifPresent(leadership.get().preparations()::notePoll))
                 .openTo(TokenRole.SUBMITTER);
         Stream<Route> byName = Stream.of(
                 Route.get("/v1/runs/*", request -> run(leadership.get(), request)),

@@ -12,13 +12,17 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToIntBiFunction;
+import org.jspecify.annotations.Nullable;
 import reckon.input.Parallel;
 import reckon.input.facts.StoredSurveys;
 import reckon.input.format.FileFormat;
@@ -50,6 +54,12 @@ public final class SpreadSite implements InputSite {
     /** So that the faster workers, and those that join later, take their part of a long listing. */
     private static final int LARGEST_SHARE = 512;
 
+    /** Fewer files are opened in a second or two, so that nobody need begin with some of them. */
+    private static final int MANY_FILES = 2048;
+
+    /** Scanning a file takes about twelve times as long as opening it, and slows that down. */
+    private static final int FIRST_PART = 6;
+
     private static final long LEAST_SHARE_BYTES = 32 << 20;
     private static final long USUAL_BYTES_A_SECOND = 100_000_000;
     private static final Duration PATIENCE = Duration.ofMillis(500);
@@ -59,6 +69,7 @@ public final class SpreadSite implements InputSite {
     private final LongSupplier clockNanos;
     private Shelf shelf = Shelf.none();
     private IntConsumer room = _ -> {};
+    private @Nullable BiConsumer<SurveyRequest, Future<Survey>> onFirstPart;
     private final SequencedSet<RemoteSite> workers = new LinkedHashSet<>();
     private final Set<RemoteSite> laggards = ConcurrentHashMap.newKeySet();
     private final AtomicInteger turn = new AtomicInteger();
@@ -87,6 +98,12 @@ public final class SpreadSite implements InputSite {
     /** Likewise. */
     public SpreadSite within(IntConsumer other) {
         room = other;
+        return this;
+    }
+
+    /** Likewise. If many files have no stored survey, it opens a part of them first, and promises that part's survey. */
+    public SpreadSite promisingFirstParts(BiConsumer<SurveyRequest, Future<Survey>> other) {
+        onFirstPart = other;
         return this;
     }
 
@@ -158,10 +175,21 @@ public final class SpreadSite implements InputSite {
     /** A few files are opened as quickly as the shelf is. */
     private Survey recallOrDescribe(SurveyRequest request, List<Store.Entry> entries, Optional<StoredSurveys> stored) {
         if (stored.isPresent() && entries.size() > LEAST_SHARE) {
-            return stored.get().of(entries, some -> describe(request, some));
+            return stored.get().of(entries, some -> describeUnknown(request, some));
         }
         stored.ifPresent(StoredSurveys::forgo);
         return describe(request, entries);
+    }
+
+    private Survey describeUnknown(SurveyRequest request, List<Store.Entry> entries) {
+        if (onFirstPart == null || entries.size() < MANY_FILES) {
+            return describe(request, entries);
+        }
+        int cut = entries.size() / FIRST_PART;
+        FutureTask<Survey> first = new FutureTask<>(() -> describe(request, entries.subList(0, cut)));
+        onFirstPart.accept(request, first);
+        first.run();
+        return joined(List.of(Parallel.await(first), describe(request, entries.subList(cut, entries.size()))));
     }
 
     private Survey describe(SurveyRequest request, List<Store.Entry> entries) {

@@ -1,10 +1,13 @@
 package reckon.coordinator.planning;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import reckon.input.Parallel;
 import reckon.input.folders.KeyFolders;
 import reckon.input.format.Sample;
 import reckon.input.format.SampleRequest;
@@ -22,8 +25,10 @@ import reckon.plan.SourceSpec;
  * An input that is still being delivered. A file that cannot be opened, such as a half-written one, is as if it were not there.
  *
  * @param passedOver gets those files, by path and from any thread
+ * @param parts of these requests only some files count, whose surveys another asks for
  */
-record ArrivingInput(InputSite site, SortedMap<String, Unreadable> passedOver) implements InputSite {
+record ArrivingInput(InputSite site, SortedMap<String, Unreadable> passedOver, Map<SurveyRequest, Future<Survey>> parts)
+        implements InputSite {
     @Override
     public Survey survey(SurveyRequest request) {
         return survey(request, _ -> {});
@@ -31,7 +36,8 @@ record ArrivingInput(InputSite site, SortedMap<String, Unreadable> passedOver) i
 
     @Override
     public Survey survey(SurveyRequest request, Consumer<Survey> onFirst) {
-        Survey survey = site.survey(request, onFirst);
+        Future<Survey> part = parts.get(request);
+        Survey survey = part == null ? site.survey(request, onFirst) : Parallel.await(part);
         if (request.spec().published()) {
             return survey;
         }

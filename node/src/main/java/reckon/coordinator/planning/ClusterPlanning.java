@@ -4,10 +4,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -26,6 +31,7 @@ import reckon.input.catalog.Disputes;
 import reckon.input.delivery.Delivery;
 import reckon.input.delivery.EarlyVouchers;
 import reckon.input.delivery.InputFiles;
+import reckon.input.format.Survey;
 import reckon.input.site.CountedSite;
 import reckon.input.site.InputRoots;
 import reckon.input.site.InputSite;
@@ -169,13 +175,17 @@ public final class ClusterPlanning {
         }
     }
 
-    /** @param unreadable gets the files that are left out, since they cannot be opened */
+    /**
+     * @param unreadable gets the files that are left out, since they cannot be opened
+     * @param onFirstPart if many files are new, is given a quicker look, which pins only some of them. It must not block.
+     */
     Arrived arrived(
             PipelineRequest request,
             Instant now,
-            PublishedView published,
+            Supplier<PublishedView> published,
             SchedulerHost scheduler,
-            SortedMap<String, Unreadable> unreadable) {
+            SortedMap<String, Unreadable> unreadable,
+            Consumer<Supplier<Arrived>> onFirstPart) {
         if (request.inputOnWorkers()) {
             throw new ReckonException(
                     ReckonException.Kind.USAGE, "only input in a shared folder or on S3 can be prepared");
@@ -184,15 +194,37 @@ public final class ClusterPlanning {
         SortedMap<String, RemoteSite> machines = awaitMachines(scheduler);
         PlanningTurns.Turn turn = turns.take(request.project(), Priority.LOW);
         try (FileRoom.Share room = files.enter(Priority.LOW)) {
-            InputSite spread = new SpreadSite(shared, machines)
+            Supplier<SpreadSite> spread = () -> new SpreadSite(shared, machines)
                     .remembering(shelfOf(request))
                     .within(room::take);
-            Catalog catalog = catalogOf(request, machines, new ArrivingInput(spread, unreadable));
-            InputFiles input = new InputFiles(request.root(), spread, new TreeMap<>());
-            return PlanningThread.callWithinBudget(() -> Planning.arrived(request, now, catalog, input, published));
+            Map<InputSite.SurveyRequest, Future<Survey>> parts = new ConcurrentHashMap<>();
+            AtomicBoolean hasPart = new AtomicBoolean();
+            InputSite whole = spread.get().promisingFirstParts((asked, part) -> {
+                parts.put(asked, part);
+                if (!hasPart.getAndSet(true)) {
+                    onFirstPart.accept(() -> arrivedAt(
+                            new ArrivingInput(spread.get(), new ConcurrentSkipListMap<>(), parts),
+                            request,
+                            now,
+                            published.get(),
+                            machines));
+                }
+            });
+            return arrivedAt(new ArrivingInput(whole, unreadable, Map.of()), request, now, published.get(), machines);
         } finally {
             turn.release();
         }
+    }
+
+    private Arrived arrivedAt(
+            ArrivingInput site,
+            PipelineRequest request,
+            Instant now,
+            PublishedView published,
+            SortedMap<String, RemoteSite> machines) {
+        Catalog catalog = catalogOf(request, machines, site);
+        InputFiles input = new InputFiles(request.root(), site.site(), new TreeMap<>());
+        return PlanningThread.callWithinBudget(() -> Planning.arrived(request, now, catalog, input, published));
     }
 
     private static void checkPlaces(PipelineRequest request) {

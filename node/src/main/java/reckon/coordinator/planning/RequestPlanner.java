@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import reckon.api.PipelineRequest;
 import reckon.coordinator.commit.Publisher;
@@ -30,8 +31,12 @@ public record RequestPlanner(
     }
 
     /** @param unreadable gets the files that are left out, since they cannot be opened */
-    public Arrived arrived(PipelineRequest request, Instant now, SortedMap<String, Unreadable> unreadable) {
-        return cluster.arrived(request, now, viewOf(request), scheduler, unreadable);
+    public Arrived arrived(
+            PipelineRequest request,
+            Instant now,
+            SortedMap<String, Unreadable> unreadable,
+            Consumer<Supplier<Arrived>> onFirstPart) {
+        return cluster.arrived(request, now, () -> viewOf(request), scheduler, unreadable, onFirstPart);
     }
 
     public <T> T planWithoutClaims(

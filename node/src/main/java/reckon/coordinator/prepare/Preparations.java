@@ -1,19 +1,16 @@
 package reckon.coordinator.prepare;
 
 import java.nio.file.NoSuchFileException;
-import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -35,10 +32,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.StableScan;
 import reckon.planner.explain.PreparedLine;
-import reckon.protocol.WorkerInfo;
-import reckon.schedule.WorkerView;
 import reckon.site.RemoteSites;
-import reckon.task.Preparation;
 import reckon.work.Keeping;
 import reckon.work.Scope;
 import reckon.work.Shelf;
@@ -48,9 +42,6 @@ import reckon.work.Shelf;
  * on the shelf, so a pass may end at any moment, and any leader can make the next. Safe for any thread.
  */
 public final class Preparations {
-    /** A pass outlives a client that is killed by about this long. One that is not asks again. */
-    private static final Duration LONGEST_PASS = Duration.ofMinutes(2);
-
     private static final int MOST_SHOWN = 20;
     private static final int FAILURES_AT_ONCE = 100;
 
@@ -65,8 +56,9 @@ public final class Preparations {
     private final Keeping keeping;
 
     /** One pass can use every slot, and a second of the same night would read the same files. */
-    private final Lock turn = new ReentrantLock(true);
+    private final ReentrantLock turn = new ReentrantLock(true);
 
+    private final PassTimes times = new PassTimes(System::nanoTime);
     private final SequencedMap<Night, Latest> latest = new LinkedHashMap<>();
 
     public Preparations(RequestPlanner requests, RemoteSites sites, String warehouse, Keeping keeping) {
@@ -88,13 +80,28 @@ public final class Preparations {
         return Lists.map(all, night -> night.readiness().get());
     }
 
+    /** The client of a pass still waits for it. */
+    public void notePoll(String ticket) {
+        times.notePoll(ticket);
+    }
+
     /** Blocks. */
-    public Readiness prepare(PipelineRequest request) {
+    public Readiness prepare(PipelineRequest request, String ticket) {
+        try (HeadStart headStart = new HeadStart()) {
+            return prepare(request, ticket, headStart);
+        }
+    }
+
+    private Readiness prepare(PipelineRequest request, String ticket, HeadStart headStart) {
         Instant now = Instant.now();
         SortedMap<String, Unreadable> unreadable = new ConcurrentSkipListMap<>();
         Arrived arrived;
         try {
-            arrived = requests.arrived(request, now, unreadable);
+            arrived = requests.arrived(
+                    request,
+                    now,
+                    unreadable,
+                    look -> headStart.begin(() -> startAhead(request, look, headStart, endOf(ticket))));
         } catch (ReckonException e) {
             if (Stream.iterate(e, cause -> cause != null, Throwable::getCause)
                     .noneMatch(NoSuchFileException.class::isInstance)) {
@@ -109,7 +116,7 @@ public final class Preparations {
         ScannedChecksums checksums = delivery.whileScanning(arrived.checksums());
         turn.lock();
         try {
-            store(request, arrived, pass, checksums);
+            store(request, arrived, pass, checksums, headStart, endOf(ticket));
             checksums.keep();
         } finally {
             turn.unlock();
@@ -123,64 +130,77 @@ public final class Preparations {
         return settle(request, pass);
     }
 
-    private void store(PipelineRequest request, Arrived arrived, Pass pass, ScannedChecksums checksums) {
-        Shelf shelf = Shelf.of(warehouse, Scope.of(request.project(), request.timeZone()));
+    private void store(
+            PipelineRequest request,
+            Arrived arrived,
+            Pass pass,
+            ScannedChecksums checksums,
+            HeadStart headStart,
+            BooleanSupplier isOver) {
+        Shelf shelf = shelfOf(request);
         Map<StableScan, Set<Source.PinnedFile>> large;
         synchronized (latest) {
             Latest last = latest.get(nightOf(request));
             large = last == null ? Map.of() : last.large();
         }
         for (Source source : arrived.sources()) {
-            PreparedLine line = PreparedLine.of(source);
-            StableScan stable = source.stable();
-            if (stable == null || line.whyNot() != null) {
-                pass.leaveOut(source, line);
-            } else {
+            if (isPreparable(source)) {
                 pass.add(new SourceFiles(
-                        source, StoredFiles.find(shelf, request.root(), source), large.getOrDefault(stable, Set.of())));
+                        source,
+                        StoredFiles.find(shelf, request.root(), source),
+                        large.getOrDefault(source.stable(), Set.of())));
+            } else {
+                pass.leaveOut(source, PreparedLine.of(source));
             }
         }
         show(request, new Latest(() -> pass.readiness(null), large));
-        long endNanos = System.nanoTime() + LONGEST_PASS.toNanos();
-        BooleanSupplier isOver =
-                () -> System.nanoTime() - endNanos > 0 || requests.publisher().isClosed();
-        for (SourceFiles files : pass.preparable()) {
-            long othersBytes = pass.storedBytes() - files.storedBytes();
-            Dealing.deal(files, slotsFor(request, checksums), keeping.mostPreparedBytes() - othersBytes, isOver);
-        }
-    }
-
-    /** The first slot of each worker, then the second, so that a few batches are spread over the machines. */
-    private List<Dealing.Slot> slotsFor(PipelineRequest request, ScannedChecksums checksums) {
-        List<WorkerInfo> workers = requests.scheduler().workers().stream()
-                .filter(view -> view.alive() && view.sitsOut() == null)
-                .map(WorkerView::worker)
+        WorkerSlots slots = new WorkerSlots(requests.scheduler(), sites, request, checksums);
+        List<SourceFiles> mostFirst = pass.preparable().stream()
+                .sorted(Comparator.comparingInt(files -> -files.source.files().size()))
                 .toList();
-        int most = workers.stream().mapToInt(WorkerInfo::slots).max().orElse(0);
-        List<Dealing.Slot> slots = new ArrayList<>();
-        for (int slot = 0; slot < most; slot++) {
-            for (WorkerInfo worker : workers) {
-                if (slot < worker.slots()) {
-                    slots.add(batch -> prepare(worker, request, batch, checksums));
-                }
-            }
+        headStart.stop();
+        for (SourceFiles files : mostFirst) {
+            long othersBytes = pass.storedBytes() - files.storedBytes();
+            Dealing.deal(
+                    files, headStart.partOf(files.source), slots, keeping.mostPreparedBytes() - othersBytes, isOver);
         }
-        return slots;
     }
 
-    private Optional<List<Preparation.Outcome>> prepare(
-            WorkerInfo worker, PipelineRequest request, Source batch, ScannedChecksums checksums) {
-        Optional<List<Preparation.Outcome>> outcomes = Parallel.await(sites.prepare(
-                worker.address(),
-                request.root(),
-                request.project(),
-                request.timeZone(),
-                batch,
-                checksums.wantedOf(batch.files())));
-        for (Preparation.Outcome outcome : outcomes.orElse(List.of())) {
-            checksums.note(batch.files().get(outcome.file()).path(), outcome.digest());
+    /** Of the largest source. It takes no turn, and so has to find that free. */
+    private void startAhead(
+            PipelineRequest request, Supplier<Arrived> look, HeadStart headStart, BooleanSupplier isOver) {
+        if (turn.isLocked()) {
+            return;
         }
-        return outcomes;
+        Arrived first = look.get();
+        ScannedChecksums checksums = new Delivery(first.input(), request.expect()).whileScanning(first.checksums());
+        first.sources().stream()
+                .filter(Preparations::isPreparable)
+                .max(Comparator.comparingInt(source -> source.files().size()))
+                .map(source ->
+                        new SourceFiles(source, StoredFiles.find(shelfOf(request), request.root(), source), Set.of()))
+                .ifPresent(files -> headStart.deal(
+                        files,
+                        isStopped -> Dealing.deal(
+                                files,
+                                Dealing.Begun.nothing(),
+                                new WorkerSlots(requests.scheduler(), sites, request, checksums),
+                                keeping.mostPreparedBytes(),
+                                () -> isStopped.getAsBoolean() || isOver.getAsBoolean())));
+        checksums.keep();
+    }
+
+    private static boolean isPreparable(Source source) {
+        return source.stable() != null && PreparedLine.of(source).whyNot() == null;
+    }
+
+    private BooleanSupplier endOf(String ticket) {
+        BooleanSupplier isLate = times.endOf(ticket, turn::hasQueuedThreads);
+        return () -> isLate.getAsBoolean() || requests.publisher().isClosed();
+    }
+
+    private Shelf shelfOf(PipelineRequest request) {
+        return Shelf.of(warehouse, Scope.of(request.project(), request.timeZone()));
     }
 
     /** A line that its writer has not ended yet is no bad value, nor is a file that has been replaced or withdrawn since. */

@@ -1,7 +1,10 @@
 package reckon.coordinator.prepare;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,6 +38,11 @@ final class SourceFiles {
     final Source source;
     private final List<State> states = new ArrayList<>();
     private final SortedMap<Integer, String> errors = new TreeMap<>();
+    private final Map<Integer, Preparation.Outcome> outcomes = new HashMap<>();
+
+    /** By file, on the shelf. */
+    private final long[] bytesStored;
+
     private final long tellingBytes;
     private long largeBytes;
     private long preparedBytes;
@@ -44,6 +52,7 @@ final class SourceFiles {
     /** @param large those whose rows an earlier pass has found to save too little */
     SourceFiles(Source source, StoredFiles stored, Set<Source.PinnedFile> large) {
         this.source = source;
+        bytesStored = new long[source.files().size()];
         tellingBytes = Math.max(
                 LEAST_TELLING_BYTES,
                 source.files().stream().mapToLong(Source.PinnedFile::bytes).sum() / 20);
@@ -51,17 +60,20 @@ final class SourceFiles {
             Source.PinnedFile pinned = source.files().get(file);
             if (stored.isWhole(file) || pinned.pieces() == 0) {
                 states.add(State.KEPT);
-                storedBytes += stored.bytesOf(file);
+                bytesStored[file] = stored.bytesOf(file);
             } else {
                 states.add(large.contains(pinned) ? State.LARGE : State.PENDING);
             }
-            count(file);
+            count(file, 1);
         }
     }
 
+    /** It may have been on the shelf already, if the outcome is a head start's. */
     synchronized void note(int file, Preparation.Outcome outcome) {
+        count(file, -1);
+        outcomes.put(file, outcome);
         fetchedBytes += outcome.fetchedBytes();
-        storedBytes += outcome.bytes();
+        bytesStored[file] = outcome.bytes();
         states.set(
                 file,
                 switch (outcome.state()) {
@@ -70,7 +82,7 @@ final class SourceFiles {
                     case TOO_LARGE -> State.LARGE;
                     case FAILED -> State.FAILED;
                 });
-        count(file);
+        count(file, 1);
         if (outcome.state() == Preparation.State.FAILED) {
             errors.put(file, outcome.message());
         }
@@ -85,8 +97,9 @@ final class SourceFiles {
         states.replaceAll(state -> state == State.PENDING ? why : state);
     }
 
-    private void count(int file) {
-        long bytes = source.files().get(file).bytes();
+    private void count(int file, int sign) {
+        long bytes = sign * source.files().get(file).bytes();
+        storedBytes += sign * bytesStored[file];
         largeBytes += states.get(file) == State.LARGE ? bytes : 0;
         preparedBytes += states.get(file).isPrepared() ? bytes : 0;
     }
@@ -95,6 +108,10 @@ final class SourceFiles {
     synchronized void excuse(int file) {
         states.set(file, State.ARRIVING);
         errors.remove(file);
+    }
+
+    synchronized Optional<Preparation.Outcome> outcomeOf(int file) {
+        return Optional.ofNullable(outcomes.get(file));
     }
 
     synchronized List<State> states() {

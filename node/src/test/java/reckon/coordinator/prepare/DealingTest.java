@@ -3,13 +3,15 @@ package reckon.coordinator.prepare;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import reckon.coordinator.prepare.SourceFiles.State;
@@ -44,8 +46,7 @@ class DealingTest {
 
     @Test
     void whatADeadOrBusyWorkerGivesBackIsPreparedOnceByAnother() {
-        Dealing.deal(
-                files,
+        deal(
                 List.of(
                         _ -> Optional.empty(),
                         _ -> refuse(),
@@ -61,8 +62,7 @@ class DealingTest {
     @Test
     void atTheEndOfItsTimeTheRestStaysPending() {
         AtomicBoolean isOver = new AtomicBoolean();
-        Dealing.deal(
-                files,
+        deal(
                 List.of(batch -> {
                     isOver.set(true);
                     return store(batch, 3);
@@ -75,24 +75,68 @@ class DealingTest {
 
     @Test
     void aSourceThatDoesNotShrinkIsNotReadToItsEnd() {
-        Dealing.deal(
-                files, List.of(batch -> answer(batch, FILES, Preparation.State.TOO_LARGE)), ANY_BYTES, () -> false);
+        deal(List.of(batch -> answer(batch, FILES, Preparation.State.TOO_LARGE)), ANY_BYTES, () -> false);
         assertThat(read).hasSizeLessThan(FILES / 3);
         assertThat(files.states()).containsOnly(State.LARGE, State.UNTRIED);
     }
 
     @Test
     void aNightThatOutgrowsItsRoomIsPreparedUpToItAndNothingStaysPending() {
-        Dealing.Slot slot = batch -> store(batch, FILES);
-        Dealing.deal(files, Collections.nCopies(8, slot), 30 * FILE_BYTES, () -> false);
+        deal(
+                IntStream.range(0, 8)
+                        .<Dealing.Slot>mapToObj(slot -> batch -> store(batch, FILES + slot))
+                        .toList(),
+                30 * FILE_BYTES,
+                () -> false);
         assertThat(read).hasSize(60);
         assertThat(files.filesIn(State.WITHOUT_ROOM)).hasSize(FILES - 60);
     }
 
     @Test
     void aFailureOfEveryWorkerIsThePasses() {
-        assertThatThrownBy(() -> Dealing.deal(files, List.of(_ -> refuse(), _ -> refuse()), ANY_BYTES, () -> false))
+        assertThatThrownBy(() -> deal(List.of(_ -> refuse(), _ -> refuse()), ANY_BYTES, () -> false))
                 .hasMessage("the shelf is full");
+    }
+
+    @Test
+    void aWorkerThatJoinsDuringAPassGetsFiles() {
+        CompletableFuture<Boolean> helped = new CompletableFuture<>();
+        Dealing.Slot first = batch -> store(batch, helped.join() ? FILES : 0);
+        Dealing.Slot second = batch -> {
+            helped.complete(true);
+            return store(batch, FILES);
+        };
+        AtomicBoolean hasLooked = new AtomicBoolean();
+        Dealing.deal(
+                files,
+                Dealing.Begun.nothing(),
+                () -> hasLooked.getAndSet(true) ? List.of(first, second) : List.of(first),
+                ANY_BYTES,
+                () -> false);
+        assertThat(read).containsExactlyInAnyOrderElementsOf(source.files());
+    }
+
+    @Test
+    void theOthersDoNotWaitForAHeadStartAndOnlyWhatItLeavesIsReadAgain() {
+        CompletableFuture<Map<Integer, Preparation.Outcome>> outcomes = new CompletableFuture<>();
+        Dealing.Slot slot = batch -> {
+            if (batch.files().contains(source.files().getLast())) {
+                outcomes.complete(
+                        Map.of(1, new Preparation.Outcome(0, Preparation.State.STORED, 1, 7, 1, "", null, null)));
+            }
+            return store(batch, FILES);
+        };
+        Dealing.deal(files, new Dealing.Begun(Set.of(0, 1), outcomes), () -> List.of(slot), ANY_BYTES, () -> false);
+        assertThat(read)
+                .hasSize(FILES - 1)
+                .endsWith(source.files().getFirst())
+                .doesNotContain(source.files().get(1));
+        assertThat(files.states()).containsOnly(State.STORED);
+        assertThat(files.storedBytes()).isEqualTo((FILES - 1) * FILE_BYTES / 2 + 7);
+    }
+
+    private void deal(List<Dealing.Slot> slots, long roomBytes, BooleanSupplier isOver) {
+        Dealing.deal(files, Dealing.Begun.nothing(), () -> slots, roomBytes, isOver);
     }
 
     private Optional<List<Preparation.Outcome>> store(Source batch, int most) {
