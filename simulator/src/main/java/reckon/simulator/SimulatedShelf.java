@@ -28,7 +28,14 @@ final class SimulatedShelf {
 
     record Entry(StoredWork.Task task, List<Part> parts) {}
 
+    /** What else a checkpoint's bytes wait for, beyond the speed of their own connection. */
+    interface Path {
+        void carry(SimulatedWorker worker, long bytes, Runnable then);
+    }
+
     /* For scenarios to set. */
+    Path up = (_, _, then) -> then.run();
+    Path down = up;
     DoubleSupplier latencySeconds = () -> 0.03;
     double bytesASecond = 80e6;
     BooleanSupplier fails = () -> false;

@@ -192,24 +192,22 @@ final class SimulatedWorker extends Node implements WorkerEffects {
         boolean isAway = shelf.fails.getAsBoolean();
         SimulatedShelf.Entry entry =
                 isAway ? null : shelf.get(stored, job.task()).orElse(null);
-        double seconds = shelf.latencySeconds.getAsDouble()
-                + (entry == null ? 0 : SimulatedShelf.bytesOf(entry.parts()) / shelf.bytesASecond);
-        long untilMicros = events.micros() + Events.micros(seconds);
-        after(
-                0,
-                () -> proceed(job, untilMicros, () -> {
-                    if (entry == null || machine.diskFull) {
-                        Kind kind = isAway ? Kind.TRANSIENT : entry == null ? Kind.DATA : Kind.DISK_FULL;
-                        core.failed(job, kind, "It was not restored", events.millis());
-                        return;
-                    }
-                    entry.parts()
-                            .forEach(part -> job.addStored(part.output(), part.partition(), store.put(part.content())));
-                    shelf.restoredTasks++;
-                    TaskReport report = job.restoredAs(
-                            shelf.witnessedIn(job.run(), entry.task().result()));
-                    core.finished(job, report, events.millis() - startMillis, events.millis());
-                }));
+        long bytes = entry == null ? 0 : SimulatedShelf.bytesOf(entry.parts());
+        long untilMicros =
+                events.micros() + Events.micros(shelf.latencySeconds.getAsDouble() + bytes / shelf.bytesASecond);
+        Runnable arrived = () -> {
+            if (entry == null || machine.diskFull) {
+                Kind kind = isAway ? Kind.TRANSIENT : entry == null ? Kind.DATA : Kind.DISK_FULL;
+                core.failed(job, kind, "It was not restored", events.millis());
+                return;
+            }
+            entry.parts().forEach(part -> job.addStored(part.output(), part.partition(), store.put(part.content())));
+            shelf.restoredTasks++;
+            TaskReport report =
+                    job.restoredAs(shelf.witnessedIn(job.run(), entry.task().result()));
+            core.finished(job, report, events.millis() - startMillis, events.millis());
+        };
+        after(0, () -> shelf.down.carry(this, bytes, () -> proceed(job, untilMicros, arrived)));
     }
 
     @Override
@@ -218,11 +216,19 @@ final class SimulatedWorker extends Node implements WorkerEffects {
                 .flatMap(task -> task.parts().stream())
                 .mapToLong(part -> part.page().bytes())
                 .sum();
-        double seconds = simulation.shelf.latencySeconds.getAsDouble() + bytes / simulation.shelf.bytesASecond;
-        after(
-                seconds,
-                () -> core.stored(
-                        checkpoint, simulation.shelf.put(checkpoint), Math.round(1000 * seconds), events.millis()));
+        SimulatedShelf shelf = simulation.shelf;
+        double startSeconds = events.seconds();
+        double seconds = shelf.latencySeconds.getAsDouble() + bytes / shelf.bytesASecond;
+        shelf.up.carry(
+                this,
+                bytes,
+                () -> after(
+                        Math.max(0, startSeconds + seconds - events.seconds()),
+                        () -> core.stored(
+                                checkpoint,
+                                shelf.put(checkpoint),
+                                Math.round(1000 * (events.seconds() - startSeconds)),
+                                events.millis())));
     }
 
     private void compute(Job job) {

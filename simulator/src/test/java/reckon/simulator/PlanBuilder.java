@@ -11,6 +11,7 @@ import reckon.plan.Format;
 import reckon.plan.Lists;
 import reckon.plan.Pinning;
 import reckon.plan.Rel;
+import reckon.plan.ShelfHints;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Split;
@@ -71,6 +72,15 @@ final class PlanBuilder {
                 .toList();
         List<Rel> reads = new ArrayList<>(List.of(new Rel.Scan(sources.size() - 1, List.of())));
         return add(tasks, taskSeconds, splits, reads, inputs);
+    }
+
+    /** The stage's files all have stored rows. */
+    PlanBuilder prepared(int stage) {
+        int index = stages.get(stage).source().orElseThrow();
+        Source source = sources.get(index);
+        var lots = Lists.map(source.files(), _ -> new ShelfHints.Lot(List.of("rows"), 1, 1));
+        sources.set(index, source.withHints(ShelfHints.of(lots, new TreeMap<>())));
+        return this;
     }
 
     /** Another stage that reads the same files. */
