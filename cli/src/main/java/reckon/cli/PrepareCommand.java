@@ -71,7 +71,7 @@ final class PrepareCommand implements Callable<Integer> {
 
     private int once(Client client) {
         JsonNode all = pass(client);
-        while (all.path("pending_files").asInt() > 0) {
+        while (isBehind(all)) {
             System.err.println(Shown.line(summaryOf(all)));
             LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
             all = after(all, pass(client));
@@ -83,6 +83,10 @@ final class PrepareCommand implements Callable<Integer> {
         }
         print(all);
         return all.path("problems").isEmpty() ? Main.DONE : Main.FAILED;
+    }
+
+    private static boolean isBehind(JsonNode pass) {
+        return pass.path("pending_files").asInt() > 0 || pass.path("held").asBoolean(false);
     }
 
     /** What several passes have done together. */
@@ -103,7 +107,7 @@ final class PrepareCommand implements Callable<Integer> {
             boolean isBehind = false;
             try {
                 JsonNode now = pass(client);
-                isBehind = now.path("pending_files").asInt() > 0;
+                isBehind = isBehind(now);
                 String standing = summaryOf(now) + troublesOf(now);
                 if (!standing.equals(shown) || now.path("new_files").asInt() > 0) {
                     print(now);

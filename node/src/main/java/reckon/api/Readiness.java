@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param fetchedBytes what this pass has read of the input
  * @param problems the first things that may fail the night
  * @param unreadable the first files that could not be opened, and so are not counted. One may be half written.
- * @param waitingFor why nothing could be prepared, if a source has no file yet
+ * @param waitingFor why nothing could be prepared, if a source has no file yet or the pass is held
+ * @param held whether it lacks workers or something else for which it is enough to ask again
  */
 public record Readiness(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
@@ -47,7 +48,8 @@ public record Readiness(
         List<Source> sources,
         List<Problem> problems,
         List<Problem> unreadable,
-        @Nullable String waitingFor) {
+        @Nullable String waitingFor,
+        boolean held) {
     /** @param whyNot null if its files can be prepared */
     public record Source(
             String source,

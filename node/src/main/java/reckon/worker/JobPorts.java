@@ -77,6 +77,11 @@ record JobPorts(Job job, PageStore store, Turn turn, Map<Integer, String> groups
     }
 
     @Override
+    public boolean mayPass() {
+        return job.mayPass();
+    }
+
+    @Override
     public boolean passes() {
         return job.passes();
     }

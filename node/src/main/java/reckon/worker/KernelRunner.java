@@ -65,6 +65,10 @@ final class KernelRunner implements TaskRunner {
         } catch (ReckonException closedHere) {
             throw new ReckonException(ReckonException.Kind.UNREADABLE, closedHere.getMessage(), closedHere);
         }
+        // A small run keeps few blocks and tables, so it fits beside what a preparation holds.
+        if (ports.mayPass()) {
+            return kernel.run(work.plan(), work.settings(), stage, task, attempt, ports);
+        }
         running.incrementAndGet();
         try {
             return kernel.run(work.plan(), work.settings(), stage, task, attempt, ports);

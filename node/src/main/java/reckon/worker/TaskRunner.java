@@ -33,7 +33,7 @@ interface TaskRunner extends AutoCloseable {
         return true;
     }
 
-    /** Whether no task has been running for so long. */
+    /** Whether no task has been running for so long, but for those of small runs. */
     default boolean hasBeenIdleFor(Duration time) {
         return true;
     }

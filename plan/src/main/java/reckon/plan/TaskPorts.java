@@ -39,6 +39,11 @@ public interface TaskPorts {
         return false;
     }
 
+    /** Whether its run is small, so that it may run in the lane. */
+    default boolean mayPass() {
+        return false;
+    }
+
     /** Whether it has begun before it has a slot. It may then ask a store for its bytes, and do no more. */
     default boolean isEarly() {
         return false;

@@ -97,6 +97,11 @@ public final class Job {
         return Optional.ofNullable(assign.restore());
     }
 
+    /** Whether its run is small. */
+    public boolean mayPass() {
+        return assign.mayPass();
+    }
+
     /** Whether it executes in the worker's lane, beside the slots and with little memory. */
     public boolean passes() {
         return passes;

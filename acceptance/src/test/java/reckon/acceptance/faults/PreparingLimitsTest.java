@@ -13,7 +13,6 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.ZipOutputStream;
@@ -31,7 +30,7 @@ import reckon.sql.Sql;
 import reckon.testing.Tool;
 import tools.jackson.databind.JsonNode;
 
-/** Preparing at the limits of workers and disks. It is to cost only time, and most of these are known issues. */
+/** Preparing at the limits of workers and disks. It is to cost only time. */
 @Execution(ExecutionMode.CONCURRENT)
 class PreparingLimitsTest {
     private static final String NIGHT = "CREATE TABLE t AS FROM '*.parquet' WHERE kind = 7";
@@ -76,12 +75,6 @@ class PreparingLimitsTest {
 
     private CompletableFuture<Reckon.Result> prepareInBackground(Outpost cluster) {
         return CompletableFuture.supplyAsync(() -> prepare(cluster, NIGHT), Thread::startVirtualThread);
-    }
-
-    private static boolean endsWithin(long seconds, CompletableFuture<?> work) {
-        return work.thenApply(_ -> true)
-                .completeOnTimeout(false, seconds, TimeUnit.SECONDS)
-                .join();
     }
 
     @Test
@@ -134,33 +127,9 @@ class PreparingLimitsTest {
                 trap.await(_ -> true, pass::isDone);
                 worker.kill();
             }
-            // A pass that waits gets its worker after three minutes. Today it fails long before.
-            endsWithin(180, pass);
+            cluster.awaitStatus(
+                    "the pass is held", status -> status.at("/prepared/0/held").asBoolean(false) || pass.isDone());
             worker.start();
-            Reckon.Result result = Wait.resultOf(pass);
-
-            assertThat(result.exitCode() == 0 || result.err().contains("No worker"))
-                    .as("%s", result)
-                    .isTrue();
-            ExpectedToFail.because("only a run outlasts silent workers", () -> result.expect(0));
-        }
-    }
-
-    @Test
-    void aPassGoesOnBesideOneSmallTask() throws IOException {
-        deliver();
-        try (Outpost cluster = cluster()) {
-            CompletableFuture<Reckon.Result> pass;
-            boolean hasEnded;
-            try (Trap trap = new Trap(List.of(cluster.debuggedWorker()), Trap.Place.BEFORE_THE_REPORT)) {
-                cluster.submit("small", "CREATE TABLE one AS SELECT 1", Map.of());
-                trap.await(_ -> true, () -> false);
-                pass = prepareInBackground(cluster);
-                cluster.awaitStatus(
-                        "the files are dealt out",
-                        status -> !status.path("prepared").isEmpty());
-                hasEnded = endsWithin(10, pass);
-            }
 
             assertThat(Wait.resultOf(pass)
                             .expect(0)
@@ -168,9 +137,33 @@ class PreparingLimitsTest {
                             .path("prepared_files")
                             .asInt())
                     .isEqualTo(2);
-            ExpectedToFail.because(
-                    "it gives way to any task, though a slot is free",
-                    () -> assertThat(hasEnded).isTrue());
+        }
+    }
+
+    @Test
+    void aPassGoesOnBesideOneSmallTask() throws IOException {
+        deliver();
+        try (Outpost cluster = cluster();
+                Trap trap = new Trap(List.of(cluster.debuggedWorker()), Trap.Place.BEFORE_THE_REPORT)) {
+            cluster.submit("small", "CREATE TABLE one AS SELECT 1", Map.of());
+            trap.await(_ -> true, () -> false);
+
+            JsonNode pass =
+                    Wait.resultOf(prepareInBackground(cluster)).expect(0).json();
+
+            assertThat(pass.path("prepared_files").asInt()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void rowsThatTheLeaderCannotFindAreNotCalledPrepared() throws IOException {
+        Tool.MOUNTS.require();
+        deliver();
+        Path shelf = Files.createDirectories(folder.resolve("warehouse.work"));
+        try (Outpost cluster = new Outpost(folder, folder.resolve("warehouse"), List.of(), Map.of())) {
+            cluster.startWorker("w0", Outpost.withDisk(shelf, "40m"), Map.of());
+
+            assertThat(prepare(cluster, NIGHT).expect(1).err()).contains("finds none of the rows", shelf.toString());
         }
     }
 
@@ -297,9 +290,8 @@ class PreparingLimitsTest {
             assertThat(passes.getFirst().path("prepared_files").asInt())
                     .as("%s", passes)
                     .isEqualTo(40);
-            ExpectedToFail.because(
-                    "each night counts only its own rows",
-                    () -> assertThat(storedBytes).isLessThanOrEqualTo(1L << 30));
+            assertThat(passes.getLast().path("files_without_room").asInt()).isEqualTo(40);
+            assertThat(storedBytes).isBetween(3L << 28, 1L << 30);
         }
     }
 }

@@ -17,6 +17,7 @@ import reckon.coordinator.prepare.SourceFiles.State;
 import reckon.input.store.Unreadable;
 import reckon.plan.Lists;
 import reckon.plan.Source;
+import reckon.plan.StableScan;
 import reckon.planner.explain.PreparedLine;
 
 /** What one look at a pipeline's input has found so far. Safe for any thread. */
@@ -61,11 +62,17 @@ final class Pass {
         return List.copyOf(preparable);
     }
 
-    long storedBytes() {
-        return preparable.stream().mapToLong(SourceFiles::storedBytes).sum();
+    Map<StableScan, Long> storedBytes() {
+        Map<StableScan, Long> bytes = new HashMap<>();
+        preparable.forEach(files -> bytes.merge(files.stable(), files.storedBytes(), Long::sum));
+        return bytes;
     }
 
-    Readiness readiness(@Nullable String waitingFor) {
+    Readiness readiness() {
+        return readiness(null, false);
+    }
+
+    Readiness readiness(@Nullable String waitingFor, boolean isHeld) {
         Map<String, Counted> files = new HashMap<>();
         List<Readiness.Source> sources = new ArrayList<>();
         List<Readiness.Problem> problems = new ArrayList<>();
@@ -105,12 +112,13 @@ final class Pass {
                 unreadable.size(),
                 bytesOf(files.values().stream()),
                 bytesOf(files.values().stream().filter(file -> file.state().isPrepared())),
-                storedBytes(),
+                preparable.stream().mapToLong(SourceFiles::storedBytes).sum(),
                 preparable.stream().mapToLong(SourceFiles::fetchedBytes).sum(),
                 Lists.join(sources, others),
                 problems.stream().distinct().limit(MOST_NAMED).toList(),
                 unreadable.stream().limit(MOST_NAMED).toList(),
-                waitingFor);
+                waitingFor,
+                isHeld);
     }
 
     private static int count(Map<String, Counted> files, State state) {

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import reckon.api.Caller;
 import reckon.api.PipelineRequest;
 import reckon.api.Readiness;
+import reckon.coordinator.member.Absence;
 import reckon.coordinator.planning.Arrived;
 import reckon.coordinator.planning.RequestPlanner;
 import reckon.input.Parallel;
@@ -33,6 +34,7 @@ import reckon.plan.Source;
 import reckon.plan.StableScan;
 import reckon.planner.explain.PreparedLine;
 import reckon.site.RemoteSites;
+import reckon.warehouse.Warehouse;
 import reckon.work.Keeping;
 import reckon.work.Scope;
 import reckon.work.Shelf;
@@ -53,7 +55,7 @@ public final class Preparations {
     private final RequestPlanner requests;
     private final RemoteSites sites;
     private final String warehouse;
-    private final Keeping keeping;
+    private final SharedRoom room;
 
     /** One pass can use every slot, and a second of the same night would read the same files. */
     private final ReentrantLock turn = new ReentrantLock(true);
@@ -65,7 +67,7 @@ public final class Preparations {
         this.requests = requests;
         this.sites = sites;
         this.warehouse = warehouse;
-        this.keeping = keeping;
+        room = new SharedRoom(keeping.mostPreparedBytes(), System::nanoTime);
     }
 
     /** Of the nights that this leader has prepared last, the oldest first. */
@@ -103,11 +105,13 @@ public final class Preparations {
                     unreadable,
                     look -> headStart.begin(() -> startAhead(request, look, headStart, endOf(ticket))));
         } catch (ReckonException e) {
-            if (Stream.iterate(e, cause -> cause != null, Throwable::getCause)
-                    .noneMatch(NoSuchFileException.class::isInstance)) {
+            boolean isHeld = Absence.willPass(e);
+            if (!isHeld
+                    && Stream.iterate(e, cause -> cause != null, Throwable::getCause)
+                            .noneMatch(NoSuchFileException.class::isInstance)) {
                 throw e;
             }
-            Readiness none = new Pass(request, now, unreadable.values()).readiness(e.getMessage());
+            Readiness none = new Pass(request, now, unreadable.values()).readiness(e.getMessage(), isHeld);
             show(request, new Latest(() -> none, Map.of()));
             return none;
         }
@@ -118,13 +122,14 @@ public final class Preparations {
         try {
             store(request, arrived, pass, checksums, headStart, endOf(ticket));
             checksums.keep();
+            pass.preparable().forEach(files -> lookUpStored(request, files, delivery));
         } finally {
             turn.unlock();
             settle(request, pass);
         }
         pass.preparable().forEach(files -> excuseUnfinished(files, delivery));
         // Reading the other files whole for their checksums can wait until all rows are stored.
-        if (pass.readiness(null).pendingFiles() == 0) {
+        if (pass.readiness().pendingFiles() == 0) {
             pass.addFaults(delivery.faultsSoFar(arrived.sources(), arrived.checksums()));
         }
         return settle(request, pass);
@@ -153,16 +158,17 @@ public final class Preparations {
                 pass.leaveOut(source, PreparedLine.of(source));
             }
         }
-        show(request, new Latest(() -> pass.readiness(null), large));
+        show(request, new Latest(() -> pass.readiness(), large));
         WorkerSlots slots = new WorkerSlots(requests.scheduler(), sites, request, checksums);
         List<SourceFiles> mostFirst = pass.preparable().stream()
                 .sorted(Comparator.comparingInt(files -> -files.source.files().size()))
                 .toList();
         headStart.stop();
+        SharedRoom.Night night = SharedRoom.Night.of(request);
+        room.note(night, pass.storedBytes());
         for (SourceFiles files : mostFirst) {
-            long othersBytes = pass.storedBytes() - files.storedBytes();
-            Dealing.deal(
-                    files, headStart.partOf(files.source), slots, keeping.mostPreparedBytes() - othersBytes, isOver);
+            Dealing.deal(files, headStart.partOf(files.source), slots, room.bytesFor(night, files.stable()), isOver);
+            room.note(night, pass.storedBytes());
         }
     }
 
@@ -185,7 +191,7 @@ public final class Preparations {
                                 files,
                                 Dealing.Begun.nothing(),
                                 new WorkerSlots(requests.scheduler(), sites, request, checksums),
-                                keeping.mostPreparedBytes(),
+                                room.bytesFor(SharedRoom.Night.of(request), files.stable()),
                                 () -> isStopped.getAsBoolean() || isOver.getAsBoolean())));
         checksums.keep();
     }
@@ -201,6 +207,23 @@ public final class Preparations {
 
     private Shelf shelfOf(PipelineRequest request) {
         return Shelf.of(warehouse, Scope.of(request.project(), request.timeZone()));
+    }
+
+    /** Only what a run would find counts as prepared. The rest has changed since, or is left to the next pass like such a file. */
+    private void lookUpStored(PipelineRequest request, SourceFiles files, Delivery delivery) {
+        List<Integer> stored = files.filesIn(SourceFiles.State.STORED);
+        if (stored.isEmpty()) {
+            return;
+        }
+        StoredFiles found = StoredFiles.find(shelfOf(request), request.root(), files.source);
+        List<Integer> missing = Lists.filter(stored, file -> !found.isWhole(file));
+        missing.forEach(files::excuse);
+        if (missing.size() == stored.size() && delivery.isAtRest(Pins.only(files.source, missing.subList(0, 1)))) {
+            throw new ReckonException(
+                    ReckonException.Kind.TRANSIENT,
+                    "The leader finds none of the rows that the workers have just stored in %s, so no run would use them. All nodes must see that place, and the same input files."
+                            .formatted(Warehouse.shelfOf(warehouse)));
+        }
     }
 
     /** A line that its writer has not ended yet is no bad value, nor is a file that has been replaced or withdrawn since. */
@@ -220,10 +243,10 @@ public final class Preparations {
         Map<StableScan, Set<Source.PinnedFile>> large = new HashMap<>();
         for (SourceFiles files : pass.preparable()) {
             large.put(
-                    files.source.stable(),
+                    files.stable(),
                     Set.copyOf(Lists.map(files.filesIn(SourceFiles.State.LARGE), files.source.files()::get)));
         }
-        Readiness readiness = pass.readiness(null);
+        Readiness readiness = pass.readiness();
         show(request, new Latest(() -> readiness, large));
         return readiness;
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -11,6 +12,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import reckon.input.stored.StoredFiles;
 import reckon.plan.Source;
+import reckon.plan.StableScan;
 import reckon.task.Preparation;
 
 /** How each file of one source stands in a pass. Safe for any thread. */
@@ -68,6 +70,10 @@ final class SourceFiles {
         }
     }
 
+    StableScan stable() {
+        return Objects.requireNonNull(source.stable());
+    }
+
     /** It may have been on the shelf already, if the outcome is a head start's. */
     synchronized void note(int file, Preparation.Outcome outcome) {
         count(file, -1);
@@ -104,8 +110,10 @@ final class SourceFiles {
         preparedBytes += states.get(file).isPrepared() ? bytes : 0;
     }
 
-    /** It has failed only because it is not complete. */
+    /** It has failed, or its stored rows are of no use, only because it is not complete. */
     synchronized void excuse(int file) {
+        count(file, -1);
+        bytesStored[file] = 0;
         states.set(file, State.ARRIVING);
         errors.remove(file);
     }
