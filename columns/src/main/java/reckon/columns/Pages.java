@@ -1,5 +1,8 @@
 package reckon.columns;
 
+import java.util.Optional;
+import java.util.Arrays;
+import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.function.IntFunction;
 
@@ -26,6 +29,9 @@ public final class Pages {
 
     /** In place of the version, where a page lies at the end of a longer array. */
     static final int MOVED = 0;
+
+    /** In place of the version, where the bytes are no rows but a note to their reader. */
+    private static final int NOTE = 1;
 
     static final int LONGS = 0;
     static final int WIDES = 1;
@@ -73,6 +79,17 @@ public final class Pages {
         array[0] = MOVED;
         Memory.putLong(array, 1, (long) array.length - pageBytes);
         return array;
+    }
+
+    /** It travels as a page, but cannot be decoded as one. */
+    public static byte[] note(byte[] content) {
+        return ByteBuffer.allocate(1 + content.length).put((byte) NOTE).put(content).array();
+    }
+
+    /** Empty for a page of rows. */
+    public static Optional<byte[]> noteOf(byte[] page) {
+        int start = page[0] == MOVED ? (int) Memory.getLong(page, 1) : 0;
+        return page[start] == NOTE ? Optional.of(Arrays.copyOfRange(page, start + 1, page.length)) : Optional.empty();
     }
 
     public static Batch decode(byte[] page) {

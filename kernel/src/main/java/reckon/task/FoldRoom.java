@@ -68,7 +68,8 @@ final class FoldRoom {
             return new Fold.Outcome.Full(state);
         }
         try {
-            BatchStream rows = Folded.rowsOf(fold, pages);
+            // A reference to stored rows is no page that can be decoded, so such blocks are left to the task.
+            BatchStream rows = Folded.rowsOf(fold, (edge, positions) -> Folded.rowsOf(pages.apply(edge), positions));
             for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
                 open.add(batch);
                 if (!keep(state, open)) {

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntFunction;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
@@ -125,13 +125,17 @@ sealed interface Folded {
         };
     }
 
-    /** Some pages of the fold's edges, as rows with all columns of its input. */
-    static BatchStream rowsOf(Fold fold, IntFunction<Iterator<byte[]>> pages) {
+    /**
+     * Rows of the fold's edges, with all columns of its input.
+     *
+     * @param rows of an edge, with the columns at some positions
+     */
+    static BatchStream rowsOf(Fold fold, BiFunction<Integer, int[], BatchStream> rows) {
         List<Supplier<BatchStream>> feeds = new ArrayList<>();
         for (Fold.Feed feed : fold.feeds()) {
             int[] positions =
                     feed.positions().stream().mapToInt(Integer::intValue).toArray();
-            feeds.add(() -> rowsOf(pages.apply(feed.edge()), positions));
+            feeds.add(() -> rows.apply(feed.edge(), positions));
         }
         return Streams.concatenate(feeds);
     }

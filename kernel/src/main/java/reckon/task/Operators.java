@@ -171,7 +171,8 @@ final class Operators {
                 .anyMatch(fold -> fold.feeds().stream().anyMatch(feed -> feed.edge() == receive.edge()));
         // What is built from a broadcast may serve later tasks.
         boolean isShared = attempt.plan().edges().get(receive.edge()).routing() instanceof Edge.Routing.Broadcast;
-        return Folded.rowsOf(
+        return task.rowsOf(
+ receive.edge(),
                 isHeld && !isShared
                         ? attempt.ports().receive(receive.edge(), task.loan()::bytes)
                         : attempt.ports().receive(receive.edge()),

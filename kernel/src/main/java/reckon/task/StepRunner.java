@@ -1,5 +1,6 @@
 package reckon.task;
 
+import reckon.input.stored.ReferredSplits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -107,7 +108,12 @@ final class StepRunner {
         } else {
             passed = alsoTo(router::add, edge.columns(), rows, layout);
         }
-        return Streams.atEnd(passed, () -> sent.add(router.finish()));
+        return Streams.atEnd(passed, () -> sent.add(withReferences(edge, router.finish())));
+    }
+
+    private TaskReport.Sent withReferences(Edge edge, TaskReport.Sent scanned) {
+        ReferredSplits referred = task.referred();
+        return referred == null ? scanned : referred.send(edge, task.attempt().ports(), scanned);
     }
 
     private static BatchStream alsoTo(Consumer<Batch> sink, List<Column> taken, BatchStream rows, List<Column> layout) {

@@ -1,5 +1,12 @@
 package reckon.task;
 
+import reckon.plan.Split;
+import reckon.plan.Source;
+import reckon.plan.ShelfHints;
+import reckon.input.stored.Slicing;
+import reckon.input.stored.ReferredSplits;
+import reckon.input.stored.ReferredRows;
+import java.util.Iterator;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +35,7 @@ final class Task implements AutoCloseable {
     private final List<TaskScan> scans = new ArrayList<>();
     private final List<Numbering> numberings = new ArrayList<>();
     private @Nullable Slot slot;
+    private @Nullable ReferredSplits referred;
     private final Loan loan = new Loan();
     private @Nullable String failedStep;
 
@@ -100,7 +108,7 @@ final class Task implements AutoCloseable {
                                 folded,
                                 whileWanted(Folded.rowsOf(
                                         folds.get(entry.getKey()),
-                                        entry.getValue().rest())))));
+                                        (edge, positions) -> rowsOf(edge, entry.getValue().rest().apply(edge), positions))))));
     }
 
     /** Two operators may have equal inputs. */
@@ -115,6 +123,34 @@ final class Task implements AutoCloseable {
 
     Shelf shelf() {
         return attempt.shelf().get();
+    }
+
+    /** Of the task's splits, those whose rows its scan must give. It sends references to those of the others. */
+    List<Split> splitsToScan(int source) {
+        List<Split> splits = attempt.stage().splits().get(attempt.task());
+        Source read = attempt.plan().sources().get(source);
+        ShelfHints hints = read.hints();
+        if (hints != null
+                && attempt.run().refers()
+                && splits.stream().anyMatch(split -> !hints.regroupedOf(split.file()).isEmpty())) {
+            referred = Slicing.ofEvenRuns(attempt.plan(), attempt.stage())
+                    .map(slicing -> new ReferredSplits(shelf(), attempt.rootOf(source), read, splits, slicing))
+                    .orElse(null);
+        }
+        return referred == null ? splits : referred.rest();
+    }
+
+    /** Null unless its scan has left some splits out. */
+    @Nullable
+    ReferredSplits referred() {
+        return referred;
+    }
+
+    /** The rows of some pages of an edge, and then those that they refer to. */
+    BatchStream rowsOf(int edge, Iterator<byte[]> pages, int[] positions) {
+        var more = new ReferredRows(
+                this::shelf, positions, attempt.plan().edges().get(edge).columns().size());
+        return Streams.followedBy(Folded.rowsOf(more.apartFrom(pages), positions), more);
     }
 
     void add(TaskScan scan) {

@@ -1,5 +1,6 @@
 package reckon.task;
 
+import reckon.input.stored.ReferredSplits;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -51,7 +52,7 @@ final class TaskScan implements BatchStream {
         this.layout = layout;
         attempt = task.attempt();
         source = attempt.plan().sources().get(scan.source());
-        List<Split> splits = attempt.stage().splits().get(attempt.task());
+        List<Split> splits = task.splitsToScan(scan.source());
         rows = Optional.of(source)
                 .filter(_ -> source.hints() != null)
                 .flatMap(_ -> StableUse.of(source, scan.columns(), filters, layout))
@@ -163,14 +164,17 @@ final class TaskScan implements BatchStream {
 
     /** The rows read or skipped so far, before any filter. */
     long inputRows() {
-        return (stored == null ? 0 : stored.inputRows()) + (scanner == null ? 0 : scanner.inputRows());
+        ReferredSplits referred = task.referred();
+        return (referred == null ? 0 : referred.inputRows()) + (stored == null ? 0 : stored.inputRows()) + (scanner == null ? 0 : scanner.inputRows());
     }
 
     Scanned scanned() {
         Scanned ofFiles = scanner == null ? new Scanned(scan.source(), List.of()) : scanner.scanned(scan.source());
-        return stored == null
+        Scanned own = stored == null
                 ? ofFiles
                 : stored.scanned(scan.source()).and(ofFiles, stored.rest().size() == keptSplits);
+        ReferredSplits referred = task.referred();
+        return referred == null ? own : referred.scanned(scan.source()).and(own, own.isShelved());
     }
 
     /** The splits that it has finished are sound, even if the task has failed. */

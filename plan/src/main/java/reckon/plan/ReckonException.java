@@ -24,6 +24,8 @@ public final class ReckonException extends RuntimeException {
         TRANSIENT,
         /** This machine lacks an input file, or may not read it. Another machine may have it. */
         UNREADABLE,
+        /** Stored rows to which a block only refers cannot be read. The run starts again without such blocks. */
+        STORED_WORK_GONE,
         /** The store asks for fewer requests. That says nothing of the task or the machine, so the work can wait. */
         THROTTLED,
         /** The store takes no connection from this machine, or gives no answer. Others may reach it, or it may return. */

@@ -11,6 +11,7 @@ import java.util.SortedMap;
  * @param series the last published number of every series of its project that has one, by its short name
  * @param execution counts restarts, each of which makes the choices anew, so nothing cached may outlive one
  * @param project whose stored work it may use
+ * @param refers whether its scans may send references to regrouped rows, in place of the rows
  */
 public record RunSettings(
         String runId,
@@ -19,7 +20,19 @@ public record RunSettings(
         String timeZone,
         SortedMap<String, Long> series,
         int execution,
-        String project) {
+        String project,
+        boolean refers) {
+    public RunSettings(
+            String runId,
+            String input,
+            String warehouse,
+            String timeZone,
+            SortedMap<String, Long> series,
+            int execution,
+            String project) {
+        this(runId, input, warehouse, timeZone, series, execution, project, true);
+    }
+
     /** Outside all projects. */
     public RunSettings(
             String runId,

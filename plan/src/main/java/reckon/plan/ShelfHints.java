@@ -1,5 +1,7 @@
 package reckon.plan;
 
+import java.util.Objects;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,11 +20,27 @@ import java.util.TreeMap;
 public record ShelfHints(List<Lot> lots, String files, SortedMap<Integer, List<Integer>> ends) {
     public static final ShelfHints NONE = new ShelfHints(List.of(), "", new TreeMap<>());
 
+    /** Into how many a regrouped bundle is cut. Many counts of partitions divide it. */
+    public static final int SLICES = 1536;
+
     private static final int RADIX = 36;
     private static final int DIGITS = 5;
 
-    /** The bytes and rows are those on the shelf, of the files that are there whole. */
-    public record Lot(List<String> bundles, long bytes, long rows) {}
+    /**
+     * The bytes and rows are those on the shelf, of the files that are there whole.
+     *
+     * @param regrouped the bundles that have the same rows in slices
+     */
+    public record Lot(
+            List<String> bundles, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> regrouped, long bytes, long rows) {
+        public Lot {
+            regrouped = Objects.requireNonNullElse(regrouped, List.of());
+        }
+
+        public Lot(List<String> bundles, long bytes, long rows) {
+            this(bundles, List.of(), bytes, rows);
+        }
+    }
 
     /** @param byFile a lot of each of a source's files alone */
     public static ShelfHints of(List<Lot> byFile, SortedMap<Integer, List<Integer>> ends) {
@@ -30,12 +48,12 @@ public record ShelfHints(List<Lot> lots, String files, SortedMap<Integer, List<I
         Map<List<String>, Integer> numbers = new HashMap<>();
         StringBuilder files = new StringBuilder();
         for (Lot own : byFile) {
-            int number = numbers.computeIfAbsent(own.bundles, _ -> {
-                lots.add(new Lot(own.bundles, 0, 0));
+            int number = numbers.computeIfAbsent(Lists.join(own.bundles, own.regrouped), _ -> {
+                lots.add(new Lot(own.bundles, own.regrouped, 0, 0));
                 return lots.size() - 1;
             });
             Lot sum = lots.get(number);
-            lots.set(number, new Lot(sum.bundles, sum.bytes + own.bytes, sum.rows + own.rows));
+            lots.set(number, new Lot(sum.bundles, sum.regrouped, sum.bytes + own.bytes, sum.rows + own.rows));
             String digits = Integer.toString(number, RADIX);
             files.repeat('0', DIGITS - digits.length()).append(digits);
         }
@@ -53,6 +71,12 @@ public record ShelfHints(List<Lot> lots, String files, SortedMap<Integer, List<I
             lot = lot * RADIX + (digit <= '9' ? digit - '0' : digit - 'a' + 10);
         }
         return lot;
+    }
+
+    public List<String> regroupedOf(int file) {
+        return (file + 1) * DIGITS > files.length()
+                ? List.of()
+                : lots.get(lotOf(file)).regrouped();
     }
 
     public List<String> bundlesOf(int file) {

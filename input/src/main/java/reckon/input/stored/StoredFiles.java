@@ -26,7 +26,7 @@ public final class StoredFiles {
      *
      * @param rows that have passed the stable filter
      */
-    public record Part(int firstPiece, int endPiece, String bundle, long offset, int bytes, long rows) {}
+    public record Part(Name name, int firstPiece, int endPiece, String bundle, long offset, int bytes, long rows) {}
 
     private record Place(String bundle, long offset) {}
 
@@ -36,22 +36,35 @@ public final class StoredFiles {
     /** The bytes of each entry's {@link Piles}, which end where it begins. */
     private final Map<Place, Integer> piles = new HashMap<>();
 
-    private StoredFiles(Source source, Map<Name, Entry> index, List<List<Part>> parts) {
+    private final RegroupedFiles regrouped;
+
+    private StoredFiles(Source source, Map<Name, Entry> index, List<List<Part>> parts, List<RegroupedFiles.Listed> listed) {
         index.values().stream()
                 .filter(entry -> entry.count() == 0)
                 .forEach(entry -> piles.put(new Place(entry.bundle(), entry.offset() + entry.bytes()), entry.bytes()));
         this.source = source;
         this.parts = parts;
+        Map<Name, Integer> files = new HashMap<>();
+        for (int file = 0; file < parts.size() && !listed.isEmpty(); file++) {
+            for (Part part : parts.get(file)) {
+                files.put(part.name(), file);
+            }
+        }
+        regrouped = new RegroupedFiles(listed, files, parts.size());
     }
 
-    /** It blocks for one listing, and for the indexes that this process has not seen. Without a stable scan it finds nothing. */
+    /** It blocks for two listings at once, and for the indexes that this process has not seen. Without a stable scan it finds nothing. */
     public static StoredFiles find(Shelf shelf, String root, Source source) {
         int files = source.files().size();
-        Map<Name, Entry> index = source.stable() == null || files == 0
-                ? Map.of()
-                : shelf.index(new RowNames(shelf, root, source).group());
+        if (source.stable() == null || files == 0) {
+            return none(source);
+        }
+        RowNames rows = new RowNames(shelf, root, source);
+        Name ofSlices = Slicing.groupOf(shelf, rows);
+        var listed = Parallel.start("regrouped", () -> RegroupedFiles.list(shelf, ofSlices));
+        Map<Name, Entry> index = shelf.index(rows.group());
         if (index.isEmpty()) {
-            return new StoredFiles(source, index, Collections.nCopies(files, List.of()));
+            return none(source);
         }
         List<List<Integer>> slices = IntStream.range(0, files)
                 .boxed()
@@ -66,7 +79,12 @@ public final class StoredFiles {
                         })
                         .stream()
                         .flatMap(List::stream)
-                        .toList());
+                        .toList(),
+                Parallel.await(listed));
+    }
+
+    private static StoredFiles none(Source source) {
+        return new StoredFiles(source, Map.of(), Collections.nCopies(source.files().size(), List.of()), List.of());
     }
 
     /** Those that follow one another from the file's start. */
@@ -81,6 +99,7 @@ public final class StoredFiles {
                     return;
                 }
                 found.add(new Part(
+ entry.name(),
                         piece,
                         StoredSplit.endPieceOf(entry),
                         entry.bundle(),
@@ -110,7 +129,19 @@ public final class StoredFiles {
                         >= source.files().get(file).pieces();
     }
 
-    private static ShelfHints.Lot lotOf(List<Part> own, List<Part> counted) {
+    Source source() {
+        return source;
+    }
+
+    boolean hasPiles(int file) {
+        return partsOf(file).stream().anyMatch(part -> piles.containsKey(new Place(part.bundle(), part.offset())));
+    }
+
+    List<RegroupedFiles.Bundle> regroupedOf(int file) {
+        return regrouped.of(file);
+    }
+
+    private ShelfHints.Lot lotOf(int file, List<Part> own, List<Part> counted) {
         long bytes = 0;
         long rows = 0;
         for (Part part : counted) {
@@ -119,6 +150,7 @@ public final class StoredFiles {
         }
         return new ShelfHints.Lot(
                 own.size() == 1 ? List.of(own.getFirst().bundle()) : Lists.distinct(Lists.map(own, Part::bundle)),
+                Lists.map(regrouped.of(file), RegroupedFiles.Bundle::id),
                 bytes,
                 rows);
     }
@@ -129,7 +161,7 @@ public final class StoredFiles {
         for (int file = 0; file < parts.size(); file++) {
             List<Part> own = partsOf(file);
             List<Part> counted = isWhole(file) ? own : List.of();
-            lots.add(lotOf(own, counted));
+            lots.add(lotOf(file, own, counted));
             if (own.size() > 1 || own.size() > counted.size()) {
                 ends.put(file, Lists.map(own, Part::endPiece));
             }

@@ -1,9 +1,9 @@
 package reckon.input.stored;
 
+import reckon.input.stored.StoredEntries.Found;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -43,8 +43,6 @@ public final class StoredScan implements BatchStream {
 
     /** Fewer are read again in about the time of a listing and a fetch. */
     private static final long LEAST_BYTES_TO_LOOK = 8 << 20;
-
-    private record Found(Split split, Entry entry) {}
 
     /** An entry that has come, and those of its piles that are on their way. */
     private record Opened(Found found, StoredSplit stored, Iterator<Optional<byte[]>> piles, long piledBytes) {}
@@ -89,14 +87,9 @@ public final class StoredScan implements BatchStream {
                 group,
                 Stream.concat(own.stream(), splits.stream().flatMap(split -> hints.bundlesOf(split.file()).stream()))
                         .toList());
-        List<Found> found = new ArrayList<>();
-        for (Split split : splits) {
-            int end = index.isEmpty() ? split.firstPiece() : find(split, names, index, found);
-            if (end < split.endPiece()) {
-                rest.add(new Split(split.file(), end, split.endPiece()));
-            }
-        }
-        found.sort(Comparator.comparing(Found::entry, Entry.BY_PLACE));
+        StoredEntries entries = StoredEntries.of(splits, names, index);
+        rest.addAll(entries.rest());
+        List<Found> found = entries.found();
         expected = found.iterator();
         fetched = shelf.read(group, Lists.map(found, Found::entry), bytes -> fetchedBytes += bytes);
     }
@@ -111,24 +104,6 @@ public final class StoredScan implements BatchStream {
     private static long bytesOf(Source source, Split split) {
         Source.PinnedFile file = source.files().get(split.file());
         return file.bytes() / Math.max(1, file.pieces()) * (split.endPiece() - split.firstPiece());
-    }
-
-    /** Returns the piece at which the entries that follow one another from the split's start end. */
-    private static int find(Split split, RowNames names, Map<Name, Entry> index, List<Found> found) {
-        Optional<String> stamp = names.stampOf(split.file());
-        int piece = split.firstPiece();
-        while (stamp.isPresent() && piece < split.endPiece()) {
-            Entry entry = index.get(names.of(split.file(), stamp.get(), piece));
-            if (entry == null
-                    || StoredSplit.endPieceOf(entry) <= piece
-                    || StoredSplit.endPieceOf(entry) > split.endPiece()
-                    || entry.bytes() > StoredSplit.MOST_BYTES) {
-                break;
-            }
-            found.add(new Found(new Split(split.file(), piece, StoredSplit.endPieceOf(entry)), entry));
-            piece = StoredSplit.endPieceOf(entry);
-        }
-        return piece;
     }
 
     @Override
@@ -208,7 +183,7 @@ public final class StoredScan implements BatchStream {
     /** What is to be read of the files themselves, in their order. It is known after the last batch. */
     public List<Split> rest() {
         return rest.stream()
-                .sorted(Comparator.comparingInt(Split::file).thenComparingInt(Split::firstPiece))
+                .sorted(StoredEntries.IN_ORDER)
                 .toList();
     }
 

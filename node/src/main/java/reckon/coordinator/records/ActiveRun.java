@@ -27,7 +27,9 @@ public record ActiveRun(Run run, Execution execution, AdmittedPlan plan, String 
                 plan.request().timeZone(),
                 Project.byShortName(run.profile().project(), execution.series()),
                 execution.number(),
-                run.profile().project());
+                run.profile().project(),
+                // Rows that were referred to may be why it has started again.
+                execution.restarts() <= plan.revisable().revisions().size());
     }
 
     public boolean hasDeadline() {

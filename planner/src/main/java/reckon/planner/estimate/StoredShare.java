@@ -1,5 +1,6 @@
 package reckon.planner.estimate;
 
+import java.util.stream.IntStream;
 import java.util.BitSet;
 import java.util.List;
 import reckon.plan.ShelfHints;
@@ -31,6 +32,15 @@ public final class StoredShare {
 
     public boolean isEmpty() {
         return whole.isEmpty();
+    }
+
+    /** Whether most of the source's rows lie in slices, so that a scan may only have to refer to them. */
+    public boolean isMostlyRegrouped() {
+        long bytes = IntStream.range(0, inputBytesOfLots.length)
+                .filter(lot -> !hints.lots().get(lot).regrouped().isEmpty())
+                .mapToLong(lot -> inputBytesOfLots[lot])
+                .sum();
+        return bytes > 0 && 2 * bytes >= source.files().stream().mapToLong(Source.PinnedFile::bytes).sum();
     }
 
     public boolean has(int file) {

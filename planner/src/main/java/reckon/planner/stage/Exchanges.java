@@ -1,5 +1,7 @@
 package reckon.planner.stage;
 
+import reckon.plan.ShelfHints;
+import java.util.stream.IntStream;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +34,7 @@ final class Exchanges {
     private final PlanOptions.Cluster cluster;
     private final Map<Move, Rows> made = new HashMap<>();
     private final Set<Node> collections = new HashSet<>();
+    private final Set<Node> regrouped = new HashSet<>();
 
     Exchanges(Graph graph, Sizing sizing, PlanOptions.Cluster cluster) {
         this.graph = graph;
@@ -39,9 +42,28 @@ final class Exchanges {
         this.cluster = cluster;
     }
 
+    /** Most rows of this scan lie in slices. */
+    void noteRegrouped(Node scan) {
+        regrouped.add(scan);
+    }
+
+    /** Rows that come straight from such a scan get the next count at which each partition is a run of whole slices. */
+    private int inWholeSlices(Rows rows, int partitions) {
+        Node node = rows.parts().getFirst();
+        while (node.isRowByRow()) {
+            node = node.inputs().getFirst();
+        }
+        return regrouped.contains(node)
+                ? IntStream.rangeClosed(partitions, ShelfHints.SLICES)
+                        .filter(count -> ShelfHints.SLICES % count == 0)
+                        .findFirst()
+                        .orElse(partitions)
+                : partitions;
+    }
+
     /** How many tasks should share these rows. */
     int partitions(Rows rows) {
-        return sizing.partitions(sizing.hedged(rows), graph.bytes(rows));
+        return inWholeSlices(rows, sizing.partitions(sizing.hedged(rows), graph.bytes(rows)));
     }
 
     /** The same for a window, which sorts them. */
@@ -61,14 +83,14 @@ final class Exchanges {
                 (long) carriedBytes,
                 window.calls().stream()
                         .anyMatch(call -> !call.call().arguments().isEmpty()));
-        return sizing.partitions(sizing.hedged(rows), graph.bytes(rows), (double) needed);
+        return inWholeSlices(rows, sizing.partitions(sizing.hedged(rows), graph.bytes(rows), (double) needed));
     }
 
     /** The same for an aggregate, which holds a table of so many groups. */
     int partitionsToGroup(Rows rows, Rel.Aggregate aggregate, double groups) {
         double table =
                 Math.min(groups, rows.count()) * (heldRowBytes(aggregate.columns()) + Footprint.TABLE_BYTES_PER_GROUP);
-        return sizing.partitions(sizing.hedged(rows), graph.bytes(rows), Footprint.GROWING_TABLE * table);
+        return inWholeSlices(rows, sizing.partitions(sizing.hedged(rows), graph.bytes(rows), Footprint.GROWING_TABLE * table));
     }
 
     /** In memory the narrowest number takes a long. */

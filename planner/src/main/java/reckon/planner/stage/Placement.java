@@ -1,5 +1,6 @@
 package reckon.planner.stage;
 
+import reckon.planner.estimate.StoredShare;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -206,11 +207,16 @@ final class Placement {
         Source source = pipeline.sources().get(scan.source());
         SplitBundler bundler = new SplitBundler(source, Costs.scanSeconds(source, scan.columns()));
         double rows = estimator.rows(scan);
-        return Rows.of(graph.scan(
+        int tasks = context.sizing().scanTasks(rows * bundler.shareRead(), bundler.seconds());
+        boolean isRegrouped = new StoredShare(source).isMostlyRegrouped();
+        Node node = graph.scan(
                 scan,
-                SplitBundler.scattered(
-                        bundler.bundle(context.sizing().scanTasks(rows * bundler.shareRead(), bundler.seconds()))),
-                rows));
+                SplitBundler.scattered(bundler.bundle(isRegrouped ? context.sizing().fewerScanTasks(tasks) : tasks)),
+                rows);
+        if (isRegrouped) {
+            exchanges.noteRegrouped(node);
+        }
+        return Rows.of(node);
     }
 
     /** Branches that lie on the same tasks are united there. So are those in single tasks, if one task can take all. */

@@ -153,6 +153,12 @@ final class Sizing {
                                         forGrowth(seconds / USUAL_SCAN_TASK_SECONDS, SCAN_TASKS_PER_SLOT)))));
     }
 
+    /** For a scan that reads few of its rows, whose blocks would cost more than evening out its tasks gains. */
+    int fewerScanTasks(int tasks) {
+        return Math.max(
+                Math.min(tasks, slots), wholeWaves((double) tasks * SCAN_TASKS_PER_SLOT_OF_MANY / SCAN_TASKS_PER_SLOT));
+    }
+
     private int scanTasksPerSlot() {
         return Math.clamp(MANY_SCAN_TASKS / slots, SCAN_TASKS_PER_SLOT_OF_MANY, SCAN_TASKS_PER_SLOT);
     }

@@ -47,7 +47,7 @@ public final class Retries {
         return switch (kind) {
             case USAGE, DATA, FINDINGS -> OptionalLong.empty();
             case DISK_FULL, MEMORY -> OptionalLong.of(0);
-            case TRANSIENT, THROTTLED, UNREACHABLE, UNREADABLE ->
+            case TRANSIENT, STORED_WORK_GONE, THROTTLED, UNREACHABLE, UNREADABLE ->
                 OptionalLong.of(failures <= 1 ? 0 : FIRST_PAUSE_MILLIS << (2 * (failures - 2)));
         };
     }

@@ -1,0 +1,88 @@
+package reckon.input.stored;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import reckon.input.pin.Pins;
+import reckon.plan.Lists;
+import reckon.plan.ShelfHints;
+import reckon.work.Name;
+import reckon.work.Shelf;
+
+/**
+ * Decides which of a source's stored rows are to be regrouped together. Every partition makes a request for each lot, so lots
+ * are few. They grow with the night, and those that have become small beside the others are regrouped again.
+ */
+public final class Lots {
+    /** Fewer rows pass through an exchange in about the time of the requests. */
+    public static final long LEAST_BYTES = 32 << 20;
+
+    /** A slot takes about 20 s for so many. */
+    private static final long MOST_BYTES = 1 << 30;
+
+    private static final int USUAL_COUNT = 64;
+    private static final int OUTGROWN = 4;
+
+    private final StoredFiles stored;
+    private final List<Integer> files;
+    private final long lotBytes;
+
+    public Lots(StoredFiles stored, long leastBytes) {
+        this.stored = stored;
+        files = IntStream.range(0, stored.source().files().size())
+                .filter(file -> stored.isWhole(file) && !stored.hasPiles(file))
+                .boxed()
+                .toList();
+        lotBytes = Math.clamp(bytesOf(files) / USUAL_COUNT, leastBytes, MOST_BYTES);
+    }
+
+    /** Whether there are rows enough for a lot, if none has been regrouped. */
+    public boolean arePossible() {
+        return bytesOf(files) >= lotBytes;
+    }
+
+    /** Of even sizes, each with neighbouring files, as a scan's tasks have them. */
+    public List<Regrouping.Lot> due(Shelf shelf, Slicing slicing) {
+        Name named = shelf.name(slicing);
+        Name leastSlice = IntStream.range(0, ShelfHints.SLICES)
+                .mapToObj(slice -> Slicing.nameOf(shelf, named, slice))
+                .min(Comparator.comparing(Name::sha256))
+                .orElseThrow();
+        List<Integer> due = Lists.filter(
+                files,
+                file -> stored.regroupedOf(file).stream()
+                        .noneMatch(bundle ->
+                                bundle.leastSlice().equals(leastSlice) && bundle.bytes() * OUTGROWN >= lotBytes));
+        long bytes = bytesOf(due);
+        long count = Math.round((double) bytes / (double) lotBytes);
+        if (count == 0 || !arePossible()) {
+            return List.of();
+        }
+        List<Regrouping.Lot> lots = new ArrayList<>();
+        long passed = 0;
+        for (int first = 0, end = 1; end <= due.size(); end++) {
+            passed += stored.bytesOf(due.get(end - 1));
+            if (passed * count >= bytes * (lots.size() + 1)) {
+                lots.add(lotOf(due.subList(first, end), slicing));
+                first = end;
+            }
+        }
+        return lots;
+    }
+
+    private Regrouping.Lot lotOf(List<Integer> own, Slicing slicing) {
+        return new Regrouping.Lot(
+                Pins.only(stored.source(), own).withHints(null),
+                own.stream()
+                        .flatMap(file -> stored.partsOf(file).stream())
+                        .map(StoredFiles.Part::bundle)
+                        .distinct()
+                        .toList(),
+                slicing);
+    }
+
+    private long bytesOf(List<Integer> some) {
+        return some.stream().mapToLong(stored::bytesOf).sum();
+    }
+}

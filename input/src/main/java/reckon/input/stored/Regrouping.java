@@ -1,0 +1,162 @@
+package reckon.input.stored;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import reckon.columns.Batch;
+import reckon.columns.BatchStream;
+import reckon.columns.Batches;
+import reckon.columns.Pages;
+import reckon.columns.Router;
+import reckon.columns.Tally;
+import reckon.columns.Vector;
+import reckon.plan.Column;
+import reckon.plan.Edge;
+import reckon.plan.Lists;
+import reckon.plan.ReckonException;
+import reckon.plan.ShelfHints;
+import reckon.plan.Source;
+import reckon.plan.Split;
+import reckon.plan.Type;
+import reckon.work.Bundle;
+import reckon.work.Entry;
+import reckon.work.Name;
+import reckon.work.Shelf;
+
+/**
+ * Copies the stored rows of many files into one large bundle, which has an entry for each slice and one for each {@link
+ * Member}. A task behind the first exchange then fetches its part of them with one request: see journal/slices.md.
+ */
+public final class Regrouping {
+    private static final int BATCH_ROWS = 1 << 14;
+
+    /** So much gives every slice pages of a few thousand rows. */
+    private static final long MOST_BUFFER_BYTES = 256 << 20;
+
+    /**
+     * The rows to regroup.
+     *
+     * @param source with just their files
+     * @param bundles in which they lie
+     */
+    public record Lot(Source source, List<String> bundles, Slicing slicing) {}
+
+    private record Head(Entry stored, byte[] member) {}
+
+    private final Shelf shelf;
+    private final Lot lot;
+    private final BooleanSupplier cancelled;
+    private final RowNames names;
+    private final Edge edge;
+    private final int[] positions;
+    private final List<Head> heads = new ArrayList<>();
+
+    private Regrouping(Shelf shelf, String root, Lot lot, BooleanSupplier cancelled) {
+        this.shelf = shelf;
+        this.lot = lot;
+        this.cancelled = cancelled;
+        names = new RowNames(shelf, root, lot.source());
+        List<Column> stored = Objects.requireNonNull(lot.source().stable()).columns();
+        edge = edgeOf(named(lot.slicing().columns(), stored), named(lot.slicing().keys(), stored));
+        positions = Batches.positions(edge.columns(), stored);
+    }
+
+    private static List<Column> named(List<String> wanted, List<Column> columns) {
+        return Lists.map(wanted, name -> columns.get(Lists.map(columns, Column::name).indexOf(name)));
+    }
+
+    private static Edge edgeOf(List<Column> columns, List<Column> keys) {
+        return new Edge(0, 0, columns, new Edge.Routing.Hash(keys), ShelfHints.SLICES, Edge.Mode.KEEP, 0, 0);
+    }
+
+    /**
+     * Blocks, and fails by a {@link ReckonException}. It leaves out the rows that it does not find.
+     *
+     * @param scratch a local folder, with room for twice the rows
+     * @return false if it was cancelled, and so has stored nothing
+     */
+    public static boolean store(
+            Shelf shelf, String root, Lot lot, Path scratch, long memoryBytes, BooleanSupplier cancelled) {
+        Regrouping regrouping = new Regrouping(shelf, root, lot, cancelled);
+        try (SliceFile slices = new SliceFile(scratch)) {
+            return regrouping.route(slices, Math.min(MOST_BUFFER_BYTES, memoryBytes / 2))
+                    && regrouping.write(slices, scratch);
+        } catch (IOException e) {
+            throw ReckonException.of("regroup stored rows", e);
+        } catch (UncheckedIOException e) {
+            throw ReckonException.of("regroup stored rows", e.getCause());
+        }
+    }
+
+    private boolean route(SliceFile slices, long bufferBytes) {
+        List<Source.PinnedFile> files = lot.source().files();
+        List<Split> splits = IntStream.range(0, files.size())
+                .mapToObj(file -> new Split(file, 0, files.get(file).pieces()))
+                .toList();
+        List<Entry> entries = Lists.map(
+                StoredEntries.of(splits, names, shelf.index(names.group(), lot.bundles()))
+                        .found(),
+                StoredEntries.Found::entry);
+        List<Column> numbered = Lists.join(edge.columns(), List.of(new Column(-1, "member", Type.INTEGER)));
+        Router router = new Router(edgeOf(numbered, edge.routing().columns()), 0, slices, bufferBytes);
+        Iterator<Optional<byte[]>> fetched = shelf.read(names.group(), entries);
+        for (Entry entry : entries) {
+            if (cancelled.getAsBoolean()) {
+                return false;
+            }
+            fetched.next()
+                    .map(StoredSplit::decode)
+                    .filter(stored -> stored.head().piles() == null)
+                    .ifPresent(stored -> add(entry, stored, router));
+        }
+        var _ = router.finish();
+        return true;
+    }
+
+    private void add(Entry entry, StoredSplit stored, Router router) {
+        int number = heads.size();
+        Tally tally = new Tally(edge);
+        BatchStream rows = Pages.decode(stored.pages().iterator(), positions, BATCH_ROWS);
+        for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+            tally.add(batch);
+            long[] numbers = new long[batch.rows()];
+            Arrays.fill(numbers, number);
+            router.add(Batches.extend(batch, List.of(new Vector.Longs(numbers, null))));
+        }
+        heads.add(new Head(
+                entry, new Member(new Member.Facts(number, stored.head(), tally.digest()), tally.counts()).encode()));
+    }
+
+    private boolean write(SliceFile slices, Path scratch) {
+        if (heads.isEmpty()) {
+            return true;
+        }
+        Name slicing = shelf.name(lot.slicing());
+        try (Bundle bundle = shelf.create(Slicing.groupOf(shelf, names), scratch)) {
+            for (int slice = 0; slice < ShelfHints.SLICES; slice++) {
+                if (cancelled.getAsBoolean()) {
+                    return false;
+                }
+                if (slices.bytesOf(slice) > StoredSplit.MOST_BYTES) {
+                    throw new ReckonException(ReckonException.Kind.MEMORY, "One key has too many rows to regroup");
+                }
+                bundle.add(
+                        Slicing.nameOf(shelf, slicing, slice),
+                        Parts.join(slices.pagesOf(slice)),
+                        StoredSplit.countOf(slices.rowsOf(slice), 0));
+            }
+            heads.forEach(head -> bundle.add(
+                    head.stored().name(), head.member(), head.stored().count()));
+            var _ = bundle.finish();
+        }
+        return true;
+    }
+}
