@@ -1,5 +1,6 @@
 package reckon.site;
 
+import reckon.input.stored.Regrouping;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.List;
@@ -117,6 +118,16 @@ public final class RemoteSites {
                         id -> new SiteMessage.AskPreparation(
                                 id, warehouse, root, project, timeZone, source, algorithms))
                 .thenApply(answer -> answer.map(prepared -> ((SiteMessage.Prepared) prepared).outcomes()));
+    }
+
+    /** Likewise for a lot to regroup. Its upload gives no sign of progress, and may have a gigabyte. */
+    public CompletableFuture<Optional<Boolean>> regroup(
+            String address, String root, String project, String timeZone, Regrouping.Lot lot) {
+        return call(
+                        address,
+                        TIMEOUT.multipliedBy(6),
+                        id -> new SiteMessage.AskRegrouping(id, warehouse, root, project, timeZone, lot))
+                .thenApply(answer -> answer.map(regrouped -> ((SiteMessage.Regrouped) regrouped).isStored()));
     }
 
     public void onMessage(SiteMessage answer) {

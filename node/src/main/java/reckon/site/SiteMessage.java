@@ -1,5 +1,6 @@
 package reckon.site;
 
+import reckon.input.stored.Regrouping;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,11 @@ public sealed interface SiteMessage {
 
     /** @param outcomes of the files that were finished before a run needed the worker */
     record Prepared(long id, List<Preparation.Outcome> outcomes) implements SiteMessage {}
+
+    record AskRegrouping(long id, String warehouse, String root, String project, String timeZone, Regrouping.Lot lot) implements SiteMessage {}
+
+    /** @param isStored false if a run has needed the worker */
+    record Regrouped(long id, boolean isStored) implements SiteMessage {}
 
     record Summed(long id, List<OutputFile> files) implements SiteMessage {}
 

@@ -1,5 +1,7 @@
 package reckon.worker;
 
+import reckon.input.stored.Regrouping;
+import java.util.function.Function;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -38,11 +40,20 @@ final class Preparer {
 
     /** Does not block. */
     void handle(Transport transport, String from, SiteMessage.AskPreparation ask) {
+        start(transport, from, new SiteMessage.Prepared(ask.id(), List.of()), givesWay -> prepare(ask, givesWay));
+    }
+
+    void handle(Transport transport, String from, SiteMessage.AskRegrouping ask) {
+        start(transport, from, new SiteMessage.Regrouped(ask.id(), false), givesWay -> regroup(ask, givesWay));
+    }
+
+    private void start(
+            Transport transport, String from, SiteMessage ifBusy, Function<BooleanSupplier, SiteMessage> work) {
         if (!tasks.hasBeenIdleFor(IDLE) || !slots.tryAcquire()) {
-            transport.send(from, new SiteMessage.Prepared(ask.id(), List.of()));
+            transport.send(from, ifBusy);
             return;
         }
-        Runnable sign = SiteService.nowAndThen(() -> transport.send(from, new SiteMessage.Advancing(ask.id())));
+        Runnable sign = SiteService.nowAndThen(() -> transport.send(from, new SiteMessage.Advancing(ifBusy.id())));
         BooleanSupplier givesWay = () -> {
             sign.run();
             return !tasks.hasBeenIdleFor(IDLE);
@@ -51,28 +62,44 @@ final class Preparer {
                 .name("prepare")
                 .stackSize(Kernel.STACK_BYTES)
                 .daemon()
-                .start(() -> SiteService.reply(transport, from, ask.id(), () -> prepare(ask, givesWay)));
+                .start(() -> SiteService.reply(transport, from, ifBusy.id(), () -> {
+                    try {
+                        return work.apply(givesWay);
+                    } finally {
+                        slots.release();
+                    }
+                }));
+    }
+
+    private void checkRoots(String warehouse, String root, Source source) {
+        settings.inputRoots().withoutStagingOf(warehouse).check(root, Lists.map(source.files(), Source.PinnedFile::path));
+    }
+
+    private SiteMessage regroup(SiteMessage.AskRegrouping ask, BooleanSupplier givesWay) {
+        checkRoots(ask.warehouse(), ask.root(), ask.lot().source());
+        return new SiteMessage.Regrouped(
+                ask.id(),
+                Regrouping.store(
+                        Shelf.of(ask.warehouse(), Scope.of(ask.project(), ask.timeZone())),
+                        ask.root(),
+                        ask.lot(),
+                        scratch,
+                        WorkerNode.memoryOf(settings).operatorBytesPerSlot(),
+                        givesWay));
     }
 
     private SiteMessage prepare(SiteMessage.AskPreparation ask, BooleanSupplier givesWay) {
-        try {
-            List<Source.PinnedFile> files = ask.source().files();
-            settings.inputRoots()
-                    .withoutStagingOf(ask.warehouse())
-                    .check(ask.root(), Lists.map(files, Source.PinnedFile::path));
+checkRoots(ask.warehouse(), ask.root(), ask.source());
             return new SiteMessage.Prepared(
                     ask.id(),
                     Preparation.store(
                             Shelf.of(ask.warehouse(), Scope.of(ask.project(), ask.timeZone())),
                             ask.root(),
                             ask.source(),
-                            IntStream.range(0, files.size()).boxed().toList(),
+                            IntStream.range(0, ask.source().files().size()).boxed().toList(),
                             ask.algorithms(),
                             scratch,
                             WorkerNode.memoryOf(settings).duckBytesPerSlot(),
-                            givesWay));
-        } finally {
-            slots.release();
-        }
+givesWay));
     }
 }

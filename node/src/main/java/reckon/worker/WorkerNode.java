@@ -66,6 +66,8 @@ public final class WorkerNode implements AutoCloseable {
             return new Messaging(credentials, otherFamilies, (transport, from, message) -> {
                 if (message instanceof SiteMessage.AskPreparation ask) {
                     preparer.handle(transport, from, ask);
+                } else if (message instanceof SiteMessage.AskRegrouping ask) {
+                    preparer.handle(transport, from, ask);
                 } else {
                     handler.handle(transport, from, message);
                 }

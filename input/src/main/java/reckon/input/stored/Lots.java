@@ -37,9 +37,13 @@ public final class Lots {
         lotBytes = Math.clamp(bytesOf(files) / USUAL_COUNT, leastBytes, MOST_BYTES);
     }
 
+    public long allBytes() {
+        return bytesOf(files);
+    }
+
     /** Whether there are rows enough for a lot, if none has been regrouped. */
     public boolean arePossible() {
-        return bytesOf(files) >= lotBytes;
+        return allBytes() >= lotBytes;
     }
 
     /** Of even sizes, each with neighbouring files, as a scan's tasks have them. */

@@ -117,6 +117,9 @@ public final class Regrouping {
                     .filter(stored -> stored.head().piles() == null)
                     .ifPresent(stored -> add(entry, stored, router));
         }
+        if (2 * heads.size() < splits.size()) {
+            throw new ReckonException(ReckonException.Kind.STORED_WORK_GONE, "Most of the rows to regroup were not found");
+        }
         var _ = router.finish();
         return true;
     }
@@ -136,9 +139,6 @@ public final class Regrouping {
     }
 
     private boolean write(SliceFile slices, Path scratch) {
-        if (heads.isEmpty()) {
-            return true;
-        }
         Name slicing = shelf.name(lot.slicing());
         try (Bundle bundle = shelf.create(Slicing.groupOf(shelf, names), scratch)) {
             for (int slice = 0; slice < ShelfHints.SLICES; slice++) {

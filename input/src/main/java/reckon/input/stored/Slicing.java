@@ -43,6 +43,14 @@ public record Slicing(List<String> columns, List<String> keys) {
                 .map(names -> new Slicing(names, Lists.map(keys, key -> names.get(sent.indexOf(key)))));
     }
 
+    /** Of the first stage that has one and scans the source. */
+    public static Optional<Slicing> ofSource(StagePlan plan, int source) {
+        return plan.stages().stream()
+                .filter(stage -> stage.source().orElse(-1) == source)
+                .flatMap(stage -> of(plan, stage).stream())
+                .findFirst();
+    }
+
     /** Also empty if a slice would have rows of two partitions. */
     public static Optional<Slicing> ofEvenRuns(StagePlan plan, Stage stage) {
         return of(plan, stage)

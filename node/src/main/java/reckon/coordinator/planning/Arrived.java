@@ -1,5 +1,8 @@
 package reckon.coordinator.planning;
 
+import reckon.planner.PlanOptions;
+import reckon.plan.StagePlan;
+import java.util.function.Function;
 import java.util.List;
 import java.util.SortedMap;
 import reckon.input.delivery.InputFiles;
@@ -10,5 +13,7 @@ import reckon.plan.Source;
  *
  * @param sources each with its stable scan, if it can have one
  * @param checksums by path, those that lie beside the files
+ * @param plan reads samples, and gives the stages that a run over these files would have on a cluster
  */
-public record Arrived(List<Source> sources, SortedMap<String, String> checksums, InputFiles input) {}
+public record Arrived(
+        List<Source> sources, SortedMap<String, String> checksums, InputFiles input, Function<PlanOptions.Cluster, StagePlan> plan) {}

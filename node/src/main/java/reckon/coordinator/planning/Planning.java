@@ -1,5 +1,6 @@
 package reckon.coordinator.planning;
 
+import reckon.plan.PlanningThread;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -145,8 +146,16 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             List<Source> read = ReadFields.of(pipeline);
             catalog.check(read);
             catalog.requireDeclared(pipeline, read, request.sql());
+            Pipeline stable = Rewriter.withStableScans(pipeline);
             return new Arrived(
-                    Rewriter.withStableScans(pipeline).sources(), catalog.checksumsBeside(pipeline.sources()), input);
+                    stable.sources(),
+                    catalog.checksumsBeside(pipeline.sources()),
+                    input,
+                    cluster -> PlanningThread.callWithinBudget(() -> {
+                        try (SampledStatistics statistics = SampledStatistics.open(read, catalog::sample)) {
+                            return Planner.plan(stable, statistics, RequestedOptions.of(request, cluster)).plan();
+                        }
+                    }));
         }
     }
 

@@ -1,0 +1,106 @@
+package reckon.coordinator.prepare;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reckon.input.Parallel;
+import reckon.input.stored.Lots;
+import reckon.input.stored.Regrouping;
+import reckon.input.stored.Slicing;
+import reckon.plan.Lists;
+import reckon.plan.ReckonException;
+import reckon.plan.StagePlan;
+import reckon.work.Shelf;
+
+/**
+ * Has the workers regroup a source's stored rows, once a pass has stored them all. A close is only quicker for it, so nothing
+ * here fails a pass. For one pass at a time.
+ */
+final class Regroupings {
+    private static final Logger LOG = LoggerFactory.getLogger(Regroupings.class);
+    private static final int MOST_REMEMBERED = 100;
+
+    /** What is left then waits for the next pass. */
+    private static final int MOST_TRIES = 4;
+
+    private static final Duration WHILE_BUSY = Duration.ofMillis(500);
+
+    /** One slot of a worker. */
+    interface Slot {
+        /** Blocks. It returns false if a run has needed the worker, and nothing if that is gone. */
+        Optional<Boolean> regroup(Regrouping.Lot lot);
+    }
+
+    /**
+     * A source whose slicing is known. It is worked out again when the rows have doubled, since they may then get another plan.
+     *
+     * @param request equal for the passes of one pipeline and input
+     */
+    private record Known(Object request, int source, int magnitude) {}
+
+    private final SequencedMap<Known, Optional<Slicing>> slicings = new LinkedHashMap<>();
+
+    /** @param plan of a run over what has arrived. It is slow. */
+    void regroup(
+            Object request,
+            int source,
+            Lots lots,
+            Shelf shelf,
+            Supplier<StagePlan> plan,
+            List<? extends Slot> slots) {
+        if (!lots.arePossible()) {
+            return;
+        }
+        Known known = new Known(request, source, Long.numberOfLeadingZeros(lots.allBytes()));
+        try {
+            Optional<Slicing> slicing = slicings.computeIfAbsent(known, _ -> Slicing.ofSource(plan.get(), source));
+            if (slicing.isPresent() && !deal(lots.due(shelf, slicing.get()), slots)) {
+                slicings.put(known, Optional.empty());
+            }
+        } catch (ReckonException e) {
+            LOG.info("Stored rows are not regrouped, since no run could be planned yet: {}", e.getMessage());
+        }
+        if (slicings.size() > MOST_REMEMBERED) {
+            slicings.pollFirstEntry();
+        }
+    }
+
+    /** Returns false if there were failures and no success, so that every later pass would probably fare alike. */
+    static boolean deal(List<Regrouping.Lot> lots, List<? extends Slot> slots) {
+        AtomicInteger done = new AtomicInteger();
+        AtomicInteger failed = new AtomicInteger();
+        Queue<Slot> free = new ConcurrentLinkedQueue<>(slots);
+        // Slots are taken in turn, so a lot that one worker gives back goes to another.
+        var _ = Parallel.map(lots, Math.max(1, slots.size()), lot -> {
+            for (int tries = 0; tries < MOST_TRIES; tries++) {
+                Slot slot = free.poll();
+                if (slot == null) {
+                    break;
+                }
+                try {
+                    Optional<Boolean> isStored = slot.regroup(lot);
+                    isStored.ifPresent(_ -> free.add(slot));
+                    if (isStored.orElse(false)) {
+                        return done.incrementAndGet();
+                    }
+                } catch (ReckonException e) {
+                    LOG.info("Stored rows were not regrouped: {}", e.getMessage());
+                    failed.incrementAndGet();
+                    free.add(slot);
+                }
+                LockSupport.parkNanos(WHILE_BUSY.toNanos());
+            }
+            return 0;
+        });
+        return done.get() > 0 || failed.get() == 0;
+    }
+}
