@@ -88,6 +88,8 @@ class StoriesTest {
             "Verified.fingerprint",
             // Nothing looks it up.
             "PilesOf.entry",
+            // The members of a regrouped bundle have the names of their rows, and RegroupedRowsTest has the rest.
+            "SlicesOf.rows",
             // Each format has its own class of dialect.
             "Pin.format",
             // Only Parquet has stored surveys.
