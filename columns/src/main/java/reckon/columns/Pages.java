@@ -1,9 +1,9 @@
 package reckon.columns;
 
-import java.util.Optional;
-import java.util.Arrays;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Iterator;
+import java.util.Optional;
 import java.util.function.IntFunction;
 
 /**
@@ -83,7 +83,10 @@ public final class Pages {
 
     /** It travels as a page, but cannot be decoded as one. */
     public static byte[] note(byte[] content) {
-        return ByteBuffer.allocate(1 + content.length).put((byte) NOTE).put(content).array();
+        return ByteBuffer.allocate(1 + content.length)
+                .put((byte) NOTE)
+                .put(content)
+                .array();
     }
 
     /** Empty for a page of rows. */

@@ -172,7 +172,7 @@ final class Operators {
         // What is built from a broadcast may serve later tasks.
         boolean isShared = attempt.plan().edges().get(receive.edge()).routing() instanceof Edge.Routing.Broadcast;
         return task.rowsOf(
- receive.edge(),
+                receive.edge(),
                 isHeld && !isShared
                         ? attempt.ports().receive(receive.edge(), task.loan()::bytes)
                         : attempt.ports().receive(receive.edge()),

@@ -1,6 +1,5 @@
 package reckon.task;
 
-import reckon.input.stored.ReferredSplits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -10,6 +9,7 @@ import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Router;
 import reckon.input.catalog.Hints;
+import reckon.input.stored.ReferredSplits;
 import reckon.plan.Column;
 import reckon.plan.Edge;
 import reckon.plan.Stage;

@@ -1,14 +1,8 @@
 package reckon.task;
 
-import reckon.plan.Split;
-import reckon.plan.Source;
-import reckon.plan.ShelfHints;
-import reckon.input.stored.Slicing;
-import reckon.input.stored.ReferredSplits;
-import reckon.input.stored.ReferredRows;
-import java.util.Iterator;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,10 +10,16 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.BatchStream;
 import reckon.columns.Loan;
+import reckon.input.stored.ReferredRows;
+import reckon.input.stored.ReferredSplits;
+import reckon.input.stored.Slicing;
 import reckon.operators.Numbering;
 import reckon.plan.Fold;
 import reckon.plan.Rel;
+import reckon.plan.ShelfHints;
+import reckon.plan.Source;
 import reckon.plan.SourceSpec;
+import reckon.plan.Split;
 import reckon.plan.TaskPorts;
 import reckon.plan.TaskReport;
 import reckon.work.Shelf;
@@ -108,7 +108,8 @@ final class Task implements AutoCloseable {
                                 folded,
                                 whileWanted(Folded.rowsOf(
                                         folds.get(entry.getKey()),
-                                        (edge, positions) -> rowsOf(edge, entry.getValue().rest().apply(edge), positions))))));
+                                        (edge, positions) -> rowsOf(
+                                                edge, entry.getValue().rest().apply(edge), positions))))));
     }
 
     /** Two operators may have equal inputs. */
@@ -132,7 +133,8 @@ final class Task implements AutoCloseable {
         ShelfHints hints = read.hints();
         if (hints != null
                 && attempt.run().refers()
-                && splits.stream().anyMatch(split -> !hints.regroupedOf(split.file()).isEmpty())) {
+                && splits.stream()
+                        .anyMatch(split -> !hints.regroupedOf(split.file()).isEmpty())) {
             referred = Slicing.ofEvenRuns(attempt.plan(), attempt.stage())
                     .map(slicing -> new ReferredSplits(shelf(), attempt.rootOf(source), read, splits, slicing))
                     .orElse(null);
@@ -149,7 +151,9 @@ final class Task implements AutoCloseable {
     /** The rows of some pages of an edge, and then those that they refer to. */
     BatchStream rowsOf(int edge, Iterator<byte[]> pages, int[] positions) {
         var more = new ReferredRows(
-                this::shelf, positions, attempt.plan().edges().get(edge).columns().size());
+                this::shelf,
+                positions,
+                attempt.plan().edges().get(edge).columns().size());
         return Streams.followedBy(Folded.rowsOf(more.apartFrom(pages), positions), more);
     }
 

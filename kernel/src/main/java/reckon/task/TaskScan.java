@@ -1,6 +1,5 @@
 package reckon.task;
 
-import reckon.input.stored.ReferredSplits;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -10,6 +9,7 @@ import reckon.columns.BatchStream;
 import reckon.columns.RowFilter;
 import reckon.input.scan.Scanner;
 import reckon.input.store.PageCache;
+import reckon.input.stored.ReferredSplits;
 import reckon.input.stored.RowKeeper;
 import reckon.input.stored.StoredScan;
 import reckon.plan.Column;
@@ -165,7 +165,9 @@ final class TaskScan implements BatchStream {
     /** The rows read or skipped so far, before any filter. */
     long inputRows() {
         ReferredSplits referred = task.referred();
-        return (referred == null ? 0 : referred.inputRows()) + (stored == null ? 0 : stored.inputRows()) + (scanner == null ? 0 : scanner.inputRows());
+        return (referred == null ? 0 : referred.inputRows())
+                + (stored == null ? 0 : stored.inputRows())
+                + (scanner == null ? 0 : scanner.inputRows());
     }
 
     Scanned scanned() {

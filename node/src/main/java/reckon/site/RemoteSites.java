@@ -1,6 +1,5 @@
 package reckon.site;
 
-import reckon.input.stored.Regrouping;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +21,7 @@ import reckon.input.pin.PublishedFile;
 import reckon.input.site.InputSite.SurveyRequest;
 import reckon.input.site.Inspection;
 import reckon.input.site.RemoteSite;
+import reckon.input.stored.Regrouping;
 import reckon.net.Transport;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;

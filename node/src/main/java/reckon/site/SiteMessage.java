@@ -1,6 +1,5 @@
 package reckon.site;
 
-import reckon.input.stored.Regrouping;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +9,7 @@ import reckon.input.format.Survey;
 import reckon.input.pin.PublishedFile;
 import reckon.input.site.InputSite;
 import reckon.input.site.Inspection;
+import reckon.input.stored.Regrouping;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.TaskReport.OutputFile;
@@ -47,7 +47,8 @@ public sealed interface SiteMessage {
     /** @param outcomes of the files that were finished before a run needed the worker */
     record Prepared(long id, List<Preparation.Outcome> outcomes) implements SiteMessage {}
 
-    record AskRegrouping(long id, String warehouse, String root, String project, String timeZone, Regrouping.Lot lot) implements SiteMessage {}
+    record AskRegrouping(long id, String warehouse, String root, String project, String timeZone, Regrouping.Lot lot)
+            implements SiteMessage {}
 
     /** @param isStored false if a run has needed the worker */
     record Regrouped(long id, boolean isStored) implements SiteMessage {}

@@ -1,13 +1,13 @@
 package reckon.worker;
 
-import reckon.input.stored.Regrouping;
-import java.util.function.Function;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import reckon.input.stored.Regrouping;
 import reckon.net.Transport;
 import reckon.plan.Lists;
 import reckon.plan.Source;
@@ -72,7 +72,9 @@ final class Preparer {
     }
 
     private void checkRoots(String warehouse, String root, Source source) {
-        settings.inputRoots().withoutStagingOf(warehouse).check(root, Lists.map(source.files(), Source.PinnedFile::path));
+        settings.inputRoots()
+                .withoutStagingOf(warehouse)
+                .check(root, Lists.map(source.files(), Source.PinnedFile::path));
     }
 
     private SiteMessage regroup(SiteMessage.AskRegrouping ask, BooleanSupplier givesWay) {
@@ -89,17 +91,17 @@ final class Preparer {
     }
 
     private SiteMessage prepare(SiteMessage.AskPreparation ask, BooleanSupplier givesWay) {
-checkRoots(ask.warehouse(), ask.root(), ask.source());
-            return new SiteMessage.Prepared(
-                    ask.id(),
-                    Preparation.store(
-                            Shelf.of(ask.warehouse(), Scope.of(ask.project(), ask.timeZone())),
-                            ask.root(),
-                            ask.source(),
-                            IntStream.range(0, ask.source().files().size()).boxed().toList(),
-                            ask.algorithms(),
-                            scratch,
-                            WorkerNode.memoryOf(settings).duckBytesPerSlot(),
-givesWay));
+        checkRoots(ask.warehouse(), ask.root(), ask.source());
+        return new SiteMessage.Prepared(
+                ask.id(),
+                Preparation.store(
+                        Shelf.of(ask.warehouse(), Scope.of(ask.project(), ask.timeZone())),
+                        ask.root(),
+                        ask.source(),
+                        IntStream.range(0, ask.source().files().size()).boxed().toList(),
+                        ask.algorithms(),
+                        scratch,
+                        WorkerNode.memoryOf(settings).duckBytesPerSlot(),
+                        givesWay));
     }
 }

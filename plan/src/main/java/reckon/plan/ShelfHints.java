@@ -1,11 +1,11 @@
 package reckon.plan;
 
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -32,7 +32,10 @@ public record ShelfHints(List<Lot> lots, String files, SortedMap<Integer, List<I
      * @param regrouped the bundles that have the same rows in slices
      */
     public record Lot(
-            List<String> bundles, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> regrouped, long bytes, long rows) {
+            List<String> bundles,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> regrouped,
+            long bytes,
+            long rows) {
         public Lot {
             regrouped = Objects.requireNonNullElse(regrouped, List.of());
         }

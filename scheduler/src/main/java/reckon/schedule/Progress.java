@@ -104,7 +104,13 @@ final class Progress {
     private void disagree(String cause) {
         if (!run.hasStoredWork) {
             run.fail(Kind.DATA, cause);
-        } else if (run.stop()) {
+        } else {
+            startAgainWithoutStoredWork(cause);
+        }
+    }
+
+    void startAgainWithoutStoredWork(String cause) {
+        if (run.stop()) {
             run.distrustsStoredWork = true;
             run.effects.restart(run.request.runId(), run.request.execution(), cause + ", so stored work is left out");
         }

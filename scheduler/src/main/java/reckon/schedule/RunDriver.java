@@ -267,6 +267,9 @@ final class RunDriver {
                 failure.kind() == Kind.UNREADABLE || failure.kind() == Kind.DATA || failure.kind() == Kind.FINDINGS;
         if (attempt.restores) {
             restores.failed(attempt, failure);
+        } else if (failure.kind() == Kind.STORED_WORK_GONE && attempt.task.failures > 0) {
+            // A first failure may be its machine's.
+            progress.startAgainWithoutStoredWork(failure.cause());
         } else if (attempt.passes && failure.kind() == Kind.MEMORY) {
             run.smallness.outgrown();
             withdraw(List.of(attempt), "needs the memory of a slot");

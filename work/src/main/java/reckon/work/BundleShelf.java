@@ -89,6 +89,20 @@ record BundleShelf(ShelfObjects objects, Scope scope, Consumer<Exception> troubl
     }
 
     @Override
+    public List<String> bundles(Name group) {
+        return Lists.map(
+                idsOf(new Misses(trouble)
+                        .attempt(() -> objects.list(group.sha256(), ""))
+                        .orElse(List.of())),
+                BundleId::toString);
+    }
+
+    @Override
+    public void discard(Name group, String bundle) {
+        var _ = BundleId.parse(bundle).flatMap(id -> new Misses().attempt(() -> delete(group + "/" + id)));
+    }
+
+    @Override
     public List<String> marked(Name group, Mark mark) {
         return Lists.map(
                 Lists.filter(

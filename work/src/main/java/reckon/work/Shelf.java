@@ -92,6 +92,14 @@ public interface Shelf {
 
     Bundle create(Name group, Path scratch, Mark mark);
 
+    /** Of a group, the oldest first. It takes one listing. */
+    default List<String> bundles(Name group) {
+        return List.of();
+    }
+
+    /** Deletes a bundle that is damaged, if it can. */
+    default void discard(Name group, String bundle) {}
+
     /** The bundles with a mark, but perhaps those of the last two seconds. The tasks of a process share a listing. */
     List<String> marked(Name group, Mark mark);
 

@@ -81,6 +81,16 @@ record Forgetful(Shelf shelf, Set<String> lacking, Set<Class<?>> named) implemen
     }
 
     @Override
+    public List<String> bundles(Name group) {
+        return shelf.bundles(group);
+    }
+
+    @Override
+    public void discard(Name group, String bundle) {
+        shelf.discard(group, bundle);
+    }
+
+    @Override
     public List<String> marked(Name group, Mark mark) {
         return shelf.marked(group, mark);
     }

@@ -89,12 +89,12 @@ final class Parcels {
     String sql() {
         return """
                 CREATE TABLE best AS SELECT parcel, leg, cents FROM read_parquet('scans/*.parquet') WHERE kind = %d
-                QUALIFY row_number() OVER (PARTITION BY %s ORDER BY cents DESC, leg) = 1;""".formatted(kind, key.columns);
+                QUALIFY row_number() OVER (PARTITION BY %s ORDER BY leg, cents DESC) = 1;""".formatted(kind, key.columns);
     }
 
     List<String> expected() {
         Map<List<Object>, Scan> best = new HashMap<>();
-        Comparator<Scan> order = Comparator.comparingLong(Scan::cents).reversed().thenComparingInt(Scan::leg);
+        Comparator<Scan> order = Comparator.comparingInt(Scan::leg).thenComparingLong(scan -> -scan.cents());
         for (long first : files.values()) {
             for (long i = first; i < first + ROWS; i++) {
                 Long parcel = i * 7919 % 5003 == 17 ? null : i * 7919 % 5003;

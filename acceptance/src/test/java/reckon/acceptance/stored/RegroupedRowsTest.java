@@ -33,13 +33,16 @@ class RegroupedRowsTest {
             try (RegroupedStory story = prepared("story-" + seed, random, Set.of())) {
                 for (int step = 0; step < STEPS; step++) {
                     change(story, random);
-                    StagePlan plan = story.plan(List.of(100, 300, 700, 1500, 2500, 100_000).get(random.nextInt(6)));
+                    StagePlan plan = story.plan(
+                            List.of(100, 300, 700, 1500, 2500, 100_000).get(random.nextInt(6)));
                     if (random.nextInt(3) == 0) {
                         damage(story, random);
                     }
                     Outcome plain = story.runWithoutShelf(plan);
                     Outcome reusing = runUntilNothingIsGone(story, plan);
-                    assertThat(reusing.rows()).as("seed %d, step %d", seed, step).isEqualTo(story.parcels.expected());
+                    assertThat(reusing.rows())
+                            .as("seed %d, step %d", seed, step)
+                            .isEqualTo(story.parcels.expected());
                     assertThat(reusing.scans()).isEqualTo(plain.scans());
                     assertThat(reusing.received()).isEqualTo(plain.received());
                     referring += reusing.sentBytes() != plain.sentBytes() ? 1 : 0;
@@ -80,7 +83,8 @@ class RegroupedRowsTest {
             byte[] bytes = object.getValue();
             switch (bytes.length == 0 ? -1 : random.nextInt(12)) {
                 case 0 -> story.store.objects().remove(object.getKey());
-                case 1 -> story.store.objects().put(object.getKey(), Arrays.copyOf(bytes, random.nextInt(bytes.length)));
+                case 1 ->
+                    story.store.objects().put(object.getKey(), Arrays.copyOf(bytes, random.nextInt(bytes.length)));
                 case 2, 3 -> bytes[random.nextInt(bytes.length)] ^= 4;
                 default -> {}
             }
@@ -120,7 +124,8 @@ class RegroupedRowsTest {
     }
 
     private boolean isRightAfterAChangeOfKey(Set<String> lacking) {
-        try (RegroupedStory story = new RegroupedStory(folder.resolve("story-" + lacking.size()), new Random(3), lacking)) {
+        try (RegroupedStory story =
+                new RegroupedStory(folder.resolve("story-" + lacking.size()), new Random(3), lacking)) {
             story.parcels.key = Parcels.Key.BOTH;
             for (int file = 0; file < 12; file++) {
                 story.parcels.add();

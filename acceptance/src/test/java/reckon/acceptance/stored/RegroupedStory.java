@@ -32,8 +32,8 @@ import reckon.planner.Rule;
 import reckon.planner.Statistics;
 import reckon.planner.driver.Planner;
 import reckon.planner.driver.Rewriter;
-import reckon.sql.bind.BindSettings;
 import reckon.sql.Sql;
+import reckon.sql.bind.BindSettings;
 import reckon.sql.bind.Binder;
 import reckon.sql.database.Databases;
 import reckon.task.LocalExecution;
@@ -117,8 +117,8 @@ final class RegroupedStory implements AutoCloseable {
         return planOf(
                 bound.withSources(Lists.map(
                         bound.sources(),
-                        source ->
-                                source.withHints(StoredFiles.find(shelf, root, source).hints()))),
+                        source -> source.withHints(
+                                StoredFiles.find(shelf, root, source).hints()))),
                 rowsPerTask);
     }
 

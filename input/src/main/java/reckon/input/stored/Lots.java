@@ -37,15 +37,6 @@ public final class Lots {
         lotBytes = Math.clamp(bytesOf(files) / USUAL_COUNT, leastBytes, MOST_BYTES);
     }
 
-    public long allBytes() {
-        return bytesOf(files);
-    }
-
-    /** Whether there are rows enough for a lot, if none has been regrouped. */
-    public boolean arePossible() {
-        return allBytes() >= lotBytes;
-    }
-
     /** Of even sizes, each with neighbouring files, as a scan's tasks have them. */
     public List<Regrouping.Lot> due(Shelf shelf, Slicing slicing) {
         Name named = shelf.name(slicing);
@@ -60,7 +51,7 @@ public final class Lots {
                                 bundle.leastSlice().equals(leastSlice) && bundle.bytes() * OUTGROWN >= lotBytes));
         long bytes = bytesOf(due);
         long count = Math.round((double) bytes / (double) lotBytes);
-        if (count == 0 || !arePossible()) {
+        if (count == 0 || bytesOf(files) < lotBytes) {
             return List.of();
         }
         List<Regrouping.Lot> lots = new ArrayList<>();

@@ -116,7 +116,8 @@ public final class ReferredRows implements BatchStream {
                 offset += extent.bytes();
             }
         }
-        return from.telling(failure -> trouble = failure).read(left.getFirst().slices().group(), entries);
+        return from.telling(failure -> trouble = failure)
+                .read(left.getFirst().slices().group(), entries);
     }
 
     private BatchStream rowsOf(Reference reference, Iterator<Optional<byte[]>> entries) {
@@ -164,7 +165,8 @@ public final class ReferredRows implements BatchStream {
         }
         return new ReckonException(
                 ReckonException.Kind.STORED_WORK_GONE,
-                "Regrouped rows " + (failure == null ? "are gone or damaged" : "cannot be read: " + failure.getMessage()),
+                "Regrouped rows "
+                        + (failure == null ? "are gone or damaged" : "cannot be read: " + failure.getMessage()),
                 failure);
     }
 }

@@ -38,10 +38,13 @@ final class RegroupedFiles {
             });
             // Its readers fetch the rows of all members.
             if (2 * rowsOf(wanted) >= rowsOf(each.members())) {
-                wanted.stream().map(member -> files.get(member.name())).distinct().forEach(file -> {
-                    done.set(file);
-                    byFile.get(file).add(each.bundle());
-                });
+                wanted.stream()
+                        .map(member -> files.get(member.name()))
+                        .distinct()
+                        .forEach(file -> {
+                            done.set(file);
+                            byFile.get(file).add(each.bundle());
+                        });
             }
         }
     }

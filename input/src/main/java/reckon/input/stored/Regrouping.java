@@ -65,12 +65,14 @@ public final class Regrouping {
         this.cancelled = cancelled;
         names = new RowNames(shelf, root, lot.source());
         List<Column> stored = Objects.requireNonNull(lot.source().stable()).columns();
-        edge = edgeOf(named(lot.slicing().columns(), stored), named(lot.slicing().keys(), stored));
+        edge = edgeOf(
+                named(lot.slicing().columns(), stored), named(lot.slicing().keys(), stored));
         positions = Batches.positions(edge.columns(), stored);
     }
 
     private static List<Column> named(List<String> wanted, List<Column> columns) {
-        return Lists.map(wanted, name -> columns.get(Lists.map(columns, Column::name).indexOf(name)));
+        return Lists.map(
+                wanted, name -> columns.get(Lists.map(columns, Column::name).indexOf(name)));
     }
 
     private static Edge edgeOf(List<Column> columns, List<Column> keys) {
@@ -92,7 +94,7 @@ public final class Regrouping {
         } catch (IOException e) {
             throw ReckonException.of("regroup stored rows", e);
         } catch (UncheckedIOException e) {
-            throw ReckonException.of("regroup stored rows", e.getCause());
+            throw ReckonException.of("regroup stored rows", Objects.requireNonNull(e.getCause()));
         }
     }
 
@@ -118,7 +120,8 @@ public final class Regrouping {
                     .ifPresent(stored -> add(entry, stored, router));
         }
         if (2 * heads.size() < splits.size()) {
-            throw new ReckonException(ReckonException.Kind.STORED_WORK_GONE, "Most of the rows to regroup were not found");
+            throw new ReckonException(
+                    ReckonException.Kind.STORED_WORK_GONE, "Most of the rows to regroup were not found");
         }
         var _ = router.finish();
         return true;

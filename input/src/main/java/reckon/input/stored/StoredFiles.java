@@ -38,7 +38,8 @@ public final class StoredFiles {
 
     private final RegroupedFiles regrouped;
 
-    private StoredFiles(Source source, Map<Name, Entry> index, List<List<Part>> parts, List<RegroupedFiles.Listed> listed) {
+    private StoredFiles(
+            Source source, Map<Name, Entry> index, List<List<Part>> parts, List<RegroupedFiles.Listed> listed) {
         index.values().stream()
                 .filter(entry -> entry.count() == 0)
                 .forEach(entry -> piles.put(new Place(entry.bundle(), entry.offset() + entry.bytes()), entry.bytes()));
@@ -84,7 +85,8 @@ public final class StoredFiles {
     }
 
     private static StoredFiles none(Source source) {
-        return new StoredFiles(source, Map.of(), Collections.nCopies(source.files().size(), List.of()), List.of());
+        return new StoredFiles(
+                source, Map.of(), Collections.nCopies(source.files().size(), List.of()), List.of());
     }
 
     /** Those that follow one another from the file's start. */
@@ -99,7 +101,7 @@ public final class StoredFiles {
                     return;
                 }
                 found.add(new Part(
- entry.name(),
+                        entry.name(),
                         piece,
                         StoredSplit.endPieceOf(entry),
                         entry.bundle(),

@@ -1,6 +1,5 @@
 package reckon.input.stored;
 
-import reckon.input.stored.StoredEntries.Found;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +18,7 @@ import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Pages;
 import reckon.columns.RowFilter;
+import reckon.input.stored.StoredEntries.Found;
 import reckon.plan.Column;
 import reckon.plan.FileRead;
 import reckon.plan.Lists;
@@ -182,9 +182,7 @@ public final class StoredScan implements BatchStream {
 
     /** What is to be read of the files themselves, in their order. It is known after the last batch. */
     public List<Split> rest() {
-        return rest.stream()
-                .sorted(StoredEntries.IN_ORDER)
-                .toList();
+        return rest.stream().sorted(StoredEntries.IN_ORDER).toList();
     }
 
     /** The rows of the files that its rows so far were made from. */

@@ -1,12 +1,12 @@
 package reckon.coordinator.planning;
 
-import reckon.planner.PlanOptions;
-import reckon.plan.StagePlan;
-import java.util.function.Function;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.function.Function;
 import reckon.input.delivery.InputFiles;
 import reckon.plan.Source;
+import reckon.plan.StagePlan;
+import reckon.planner.PlanOptions;
 
 /**
  * What has arrived of a pipeline's input, pinned as a run would pin it.
@@ -16,4 +16,7 @@ import reckon.plan.Source;
  * @param plan reads samples, and gives the stages that a run over these files would have on a cluster
  */
 public record Arrived(
-        List<Source> sources, SortedMap<String, String> checksums, InputFiles input, Function<PlanOptions.Cluster, StagePlan> plan) {}
+        List<Source> sources,
+        SortedMap<String, String> checksums,
+        InputFiles input,
+        Function<PlanOptions.Cluster, StagePlan> plan) {}

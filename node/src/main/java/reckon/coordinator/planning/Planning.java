@@ -1,6 +1,5 @@
 package reckon.coordinator.planning;
 
-import reckon.plan.PlanningThread;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import reckon.input.site.InputSite;
 import reckon.plan.ExpectedFile;
 import reckon.plan.Mounts;
 import reckon.plan.Pipeline;
+import reckon.plan.PlanningThread;
 import reckon.plan.Plural;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
@@ -153,7 +153,8 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                     input,
                     cluster -> PlanningThread.callWithinBudget(() -> {
                         try (SampledStatistics statistics = SampledStatistics.open(read, catalog::sample)) {
-                            return Planner.plan(stable, statistics, RequestedOptions.of(request, cluster)).plan();
+                            return Planner.plan(stable, statistics, RequestedOptions.of(request, cluster))
+                                    .plan();
                         }
                     }));
         }

@@ -9,16 +9,18 @@ import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reckon.api.PipelineRequest;
+import reckon.coordinator.planning.Arrived;
+import reckon.coordinator.running.ClusterShape;
 import reckon.input.Parallel;
 import reckon.input.stored.Lots;
 import reckon.input.stored.Regrouping;
 import reckon.input.stored.Slicing;
-import reckon.plan.Lists;
+import reckon.input.stored.StoredFiles;
 import reckon.plan.ReckonException;
-import reckon.plan.StagePlan;
+import reckon.protocol.WorkerInfo;
 import reckon.work.Shelf;
 
 /**
@@ -45,27 +47,28 @@ final class Regroupings {
      *
      * @param request equal for the passes of one pipeline and input
      */
-    private record Known(Object request, int source, int magnitude) {}
+    private record Known(List<Object> request, int source, int magnitude) {}
 
     private final SequencedMap<Known, Optional<Slicing>> slicings = new LinkedHashMap<>();
 
-    /** @param plan of a run over what has arrived. It is slow. */
-    void regroup(
-            Object request,
-            int source,
-            Lots lots,
-            Shelf shelf,
-            Supplier<StagePlan> plan,
-            List<? extends Slot> slots) {
-        if (!lots.arePossible()) {
+    /** @param files of one of the sources, none of which is pending */
+    void regroup(PipelineRequest request, Arrived arrived, SourceFiles files, Shelf shelf, WorkerSlots slots) {
+        List<WorkerInfo> workers = slots.workers();
+        if (files.storedBytes() < Lots.LEAST_BYTES || workers.isEmpty()) {
             return;
         }
-        Known known = new Known(request, source, Long.numberOfLeadingZeros(lots.allBytes()));
+        int source = arrived.sources().indexOf(files.source);
+        Known known = new Known(
+                List.of(request.project(), request.sql(), request.variables(), request.root(), request.timeZone()),
+                source,
+                Long.numberOfLeadingZeros(files.storedBytes()));
         try {
-            Optional<Slicing> slicing = slicings.computeIfAbsent(known, _ -> Slicing.ofSource(plan.get(), source));
-            if (slicing.isPresent() && !deal(lots.due(shelf, slicing.get()), slots)) {
-                slicings.put(known, Optional.empty());
-            }
+            slicings.computeIfAbsent(
+                            known, _ -> Slicing.ofSource(arrived.plan().apply(ClusterShape.of(workers)), source))
+                    .map(slicing -> new Lots(StoredFiles.find(shelf, request.root(), files.source), Lots.LEAST_BYTES)
+                            .due(shelf, slicing))
+                    .filter(lots -> !deal(lots, slots.forLots(workers)))
+                    .ifPresent(_ -> slicings.put(known, Optional.empty()));
         } catch (ReckonException e) {
             LOG.info("Stored rows are not regrouped, since no run could be planned yet: {}", e.getMessage());
         }

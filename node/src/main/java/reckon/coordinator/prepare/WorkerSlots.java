@@ -8,6 +8,7 @@ import reckon.api.PipelineRequest;
 import reckon.coordinator.running.SchedulerHost;
 import reckon.input.Parallel;
 import reckon.input.delivery.ScannedChecksums;
+import reckon.input.stored.Regrouping;
 import reckon.plan.Source;
 import reckon.protocol.WorkerInfo;
 import reckon.schedule.WorkerView;
@@ -16,7 +17,14 @@ import reckon.task.Preparation;
 
 /** The slots of the workers that are up, as they work for one request. */
 final class WorkerSlots implements Supplier<List<Dealing.Slot>> {
-    private record Slot(WorkerSlots all, String address, int number) implements Dealing.Slot {
+    private record Slot(WorkerSlots all, String address, int number) implements Dealing.Slot, Regroupings.Slot {
+        @Override
+        public Optional<Boolean> regroup(Regrouping.Lot lot) {
+            PipelineRequest request = all.request;
+            return Parallel.await(
+                    all.sites.regroup(address, request.root(), request.project(), request.timeZone(), lot));
+        }
+
         @Override
         public Optional<List<Preparation.Outcome>> prepare(Source batch) {
             return all.prepare(address, batch);
@@ -38,12 +46,23 @@ final class WorkerSlots implements Supplier<List<Dealing.Slot>> {
     /** The first slot of each worker, then the second, so that a few batches are spread over the machines. */
     @Override
     public List<Dealing.Slot> get() {
-        List<WorkerInfo> workers = scheduler.workers().stream()
+        return List.copyOf(slotsOf(workers()));
+    }
+
+    List<Regroupings.Slot> forLots(List<WorkerInfo> workers) {
+        return List.copyOf(slotsOf(workers));
+    }
+
+    List<WorkerInfo> workers() {
+        return scheduler.workers().stream()
                 .filter(view -> view.alive() && view.sitsOut() == null)
                 .map(WorkerView::worker)
                 .toList();
+    }
+
+    private List<Slot> slotsOf(List<WorkerInfo> workers) {
         int most = workers.stream().mapToInt(WorkerInfo::slots).max().orElse(0);
-        List<Dealing.Slot> slots = new ArrayList<>();
+        List<Slot> slots = new ArrayList<>();
         for (int slot = 0; slot < most; slot++) {
             for (WorkerInfo worker : workers) {
                 if (slot < worker.slots()) {

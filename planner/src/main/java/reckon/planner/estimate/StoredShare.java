@@ -1,8 +1,8 @@
 package reckon.planner.estimate;
 
-import java.util.stream.IntStream;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import reckon.plan.ShelfHints;
 import reckon.plan.Source;
 
@@ -40,7 +40,11 @@ public final class StoredShare {
                 .filter(lot -> !hints.lots().get(lot).regrouped().isEmpty())
                 .mapToLong(lot -> inputBytesOfLots[lot])
                 .sum();
-        return bytes > 0 && 2 * bytes >= source.files().stream().mapToLong(Source.PinnedFile::bytes).sum();
+        return bytes > 0
+                && 2 * bytes
+                        >= source.files().stream()
+                                .mapToLong(Source.PinnedFile::bytes)
+                                .sum();
     }
 
     public boolean has(int file) {

@@ -1,18 +1,18 @@
 package reckon.planner.stage;
 
-import reckon.plan.ShelfHints;
-import java.util.stream.IntStream;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Edge;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
+import reckon.plan.ShelfHints;
 import reckon.plan.SortKey;
 import reckon.plan.Type;
 import reckon.plan.cost.Footprint;
@@ -90,7 +90,8 @@ final class Exchanges {
     int partitionsToGroup(Rows rows, Rel.Aggregate aggregate, double groups) {
         double table =
                 Math.min(groups, rows.count()) * (heldRowBytes(aggregate.columns()) + Footprint.TABLE_BYTES_PER_GROUP);
-        return inWholeSlices(rows, sizing.partitions(sizing.hedged(rows), graph.bytes(rows), Footprint.GROWING_TABLE * table));
+        return inWholeSlices(
+                rows, sizing.partitions(sizing.hedged(rows), graph.bytes(rows), Footprint.GROWING_TABLE * table));
     }
 
     /** In memory the narrowest number takes a long. */

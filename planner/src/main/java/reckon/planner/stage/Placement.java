@@ -1,6 +1,5 @@
 package reckon.planner.stage;
 
-import reckon.planner.estimate.StoredShare;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -27,6 +26,7 @@ import reckon.plan.index.Claims;
 import reckon.planner.Rule;
 import reckon.planner.estimate.Costs;
 import reckon.planner.estimate.Estimator;
+import reckon.planner.estimate.StoredShare;
 
 /** Walks a pipeline once, and decides where each operator runs. */
 final class Placement {
@@ -211,7 +211,8 @@ final class Placement {
         boolean isRegrouped = new StoredShare(source).isMostlyRegrouped();
         Node node = graph.scan(
                 scan,
-                SplitBundler.scattered(bundler.bundle(isRegrouped ? context.sizing().fewerScanTasks(tasks) : tasks)),
+                SplitBundler.scattered(
+                        bundler.bundle(isRegrouped ? context.sizing().fewerScanTasks(tasks) : tasks)),
                 rows);
         if (isRegrouped) {
             exchanges.noteRegrouped(node);
