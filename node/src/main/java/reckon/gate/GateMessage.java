@@ -16,8 +16,9 @@ public sealed interface GateMessage {
      *
      * @param mark null while the ledger has no warehouse
      * @param hasWork whether a run is going on
+     * @param build by which the leader names stored work
      */
-    record Welcome(String warehouse, @Nullable WarehouseMark mark, Message.Invite invite, boolean hasWork)
+    record Welcome(String warehouse, @Nullable WarehouseMark mark, Message.Invite invite, boolean hasWork, String build)
             implements GateMessage {}
 
     record KeptOut(WorkerInfo worker, String cause) implements GateMessage {}

@@ -14,6 +14,7 @@ import reckon.plan.WarehouseMark;
 import reckon.protocol.Message;
 import reckon.warehouse.Logbook;
 import reckon.warehouse.Warehouse;
+import reckon.work.Scope;
 
 /**
  * Stands between a worker and its leader. A worker that has seen the warehouse takes a new leader's invitation at once
@@ -51,6 +52,7 @@ public final class WorkerGate {
     public synchronized void onWelcome(GateMessage.Welcome welcome) {
         GateMessage.Welcome before = latest;
         latest = welcome;
+        Scope.follow(welcome.build());
         ready |= isReady.test(welcome);
         boolean isNews = before == null || !asksTheSame(before, welcome);
         cleared &= before != null && isSameWarehouse(before, welcome);

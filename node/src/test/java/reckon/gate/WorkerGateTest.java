@@ -12,6 +12,7 @@ import reckon.plan.WarehouseMark;
 import reckon.protocol.Message;
 import reckon.warehouse.Logbook;
 import reckon.warehouse.Warehouse;
+import reckon.work.Scope;
 
 @Timeout(120)
 class WorkerGateTest {
@@ -29,8 +30,8 @@ class WorkerGateTest {
 
         // The gate's lock keeps the first look from ending.
         synchronized (gate) {
-            gate.onWelcome(new GateMessage.Welcome(folder.toString(), seen, invite, false));
-            gate.onWelcome(new GateMessage.Welcome(folder.toString(), ahead, invite, false));
+            gate.onWelcome(new GateMessage.Welcome(folder.toString(), seen, invite, false, Scope.clustersBuild()));
+            gate.onWelcome(new GateMessage.Welcome(folder.toString(), ahead, invite, false, Scope.clustersBuild()));
         }
         assertThat(accepted.get()).isEqualTo(invite);
     }

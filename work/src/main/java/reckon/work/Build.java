@@ -28,7 +28,7 @@ final class Build {
             // A build that is not known shares nothing.
             parts.add(UUID.randomUUID().toString());
         }
-        return DigestUtils.sha256Hex(Runtime.version() + "\n" + String.join("\n", parts));
+        return DigestUtils.sha256Hex(Runtime.version().feature() + "\n" + String.join("\n", parts));
     }
 
     /** A library's name has its version. Our own jars change under one name, and list a checksum of each class. */

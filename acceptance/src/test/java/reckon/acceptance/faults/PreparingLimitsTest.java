@@ -167,7 +167,7 @@ class PreparingLimitsTest {
         }
     }
 
-    /** One more jar stands for another patch of the JDK, since both go into the names of stored work. */
+    /** With one more jar, the worker would give stored work other names than the leader does. */
     @Test
     void whatAWorkerOnAnotherRuntimeHasPreparedIsUsed() throws IOException {
         deliver();
@@ -179,11 +179,8 @@ class PreparingLimitsTest {
             worker.setVariables(Map.of("RECKON_JAVA_OPTIONS", "-cp " + Installation.home() + "/target/lib/*:" + jar));
             cluster.restart(worker);
 
-            int reused = reusedAfterPreparing(cluster, "tuesday", NIGHT.replace('7', '8'));
-
-            ExpectedToFail.because(
-                    "the worker and the leader name it differently",
-                    () -> assertThat(reused).isEqualTo(2));
+            assertThat(reusedAfterPreparing(cluster, "tuesday", NIGHT.replace('7', '8')))
+                    .isEqualTo(2);
         }
     }
 

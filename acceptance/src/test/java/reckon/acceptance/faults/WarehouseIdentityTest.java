@@ -34,6 +34,7 @@ import reckon.protocol.Message;
 import reckon.testing.Tool;
 import reckon.warehouse.Logbook;
 import reckon.warehouse.Warehouse;
+import reckon.work.Scope;
 import tools.jackson.databind.JsonNode;
 
 /** Ledgers and workers that meet a warehouse which is not theirs, or not all there. */
@@ -116,7 +117,7 @@ class WarehouseIdentityTest {
             WorkerGate stale =
                     new WorkerGate(_ -> verdict.complete("let in"), (_, cause) -> verdict.complete(cause), _ -> true);
             Wait.until("a worker on the former warehouse has looked", () -> {
-                stale.onWelcome(new GateMessage.Welcome(away.toString(), mark, INVITE, false));
+                stale.onWelcome(new GateMessage.Welcome(away.toString(), mark, INVITE, false, Scope.clustersBuild()));
                 return verdict.isDone();
             });
             assertThat(verdict.join()).contains("does not see the cluster's warehouse");

@@ -48,6 +48,7 @@ import reckon.schedule.WorkerView;
 import reckon.schedule.direct.Director;
 import reckon.schedule.direct.Host;
 import reckon.warehouse.Records;
+import reckon.work.Scope;
 
 /**
  * Gives one term's {@link Director} and scheduler their thread and clock. It decides nothing. The
@@ -291,7 +292,8 @@ public final class SchedulerHost implements AutoCloseable {
                                     warehouseAddress,
                                     publisher.mark().orElse(null),
                                     invite,
-                                    !director.isIdle() || System.nanoTime() - wantedUntilNanos < 0)
+                                    !director.isIdle() || System.nanoTime() - wantedUntilNanos < 0,
+                                    Scope.clustersBuild())
                             : message);
         }
 
