@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,6 +44,8 @@ final class DamagedLog {
             List<LogEntryProto> memberships) {}
 
     private final Path current;
+    private final SyncedMark mark;
+    private final Optional<Path> lastSegment;
     private final List<Path> unusable = new ArrayList<>();
     private final TermIndex end;
     private final List<Path> toBeCut;
@@ -51,7 +55,9 @@ final class DamagedLog {
     DamagedLog(Path group) throws IOException {
         current = group.resolve("current");
         TermIndex snapshot = soundSnapshotIn(group.resolve("sm"));
-        List<Segment> segments = segments(new SyncedMark(group).read());
+        mark = new SyncedMark(group);
+        OptionalLong synced = mark.read();
+        List<Segment> segments = segments(synced.orElse(Long.MAX_VALUE));
         List<Segment> kept = goingOnFrom(snapshot.getIndex(), segments);
         segments.reversed().stream().filter(one -> !kept.contains(one)).forEach(one -> unusable.add(one.file()));
         end = Stream.concat(Stream.of(snapshot), kept.stream().map(Segment::last))
@@ -61,7 +67,8 @@ final class DamagedLog {
                 .filter(one -> one.tail() != SegmentTail.EMPTY)
                 .map(Segment::file)
                 .toList();
-        hasLostEntries = segments.stream()
+        lastSegment = kept.isEmpty() ? Optional.empty() : Optional.of(kept.getLast().file());
+        hasLostEntries = end.getIndex() < synced.orElse(-1) || segments.stream()
                 .anyMatch(one -> one.tail() == SegmentTail.DAMAGED || one.last().getIndex() > end.getIndex());
         Path membership = current.resolve("raft-meta.conf");
         if (Files.exists(membership)
@@ -86,6 +93,16 @@ final class DamagedLog {
     /** Whether the log once went further than its whole part does. */
     boolean hasLostEntries() {
         return hasLostEntries;
+    }
+
+    /** The member may acknowledge all that it can read now, though a kill may have come before its sync. */
+    void mendMark() throws IOException {
+        if (lastSegment.isPresent()) {
+            MemberFolder.sync(lastSegment.get());
+            MemberFolder.sync(current);
+        }
+        mark.createIfMissing();
+        mark.write(end.getIndex());
     }
 
     /** A member that has forgotten its vote has an old disk too, but its term must not lie before its log's. */

@@ -133,8 +133,6 @@ final class LedgerMachine extends BaseStateMachine {
         Optional<Replica.Applied> applied;
         synchronized (lock) {
             try {
-                // The library applies only what this member has synced.
-                Objects.requireNonNull(synced).write(entry.getIndex());
                 applied = replica.apply(
                         entry.getIndex(),
                         entry.getTerm(),
@@ -154,14 +152,24 @@ final class LedgerMachine extends BaseStateMachine {
     }
 
     /**
-     * The library waits for this before it acknowledges entries. It syncs a new segment, but not the folder that names
-     * the segment and the file with the term.
+     * The library calls this, syncs its segment, and waits for the answer before it acknowledges entries. It does not sync
+     * the folder that names the segment and the file with the term.
      */
     @Override
     public CompletableFuture<Void> flush(long logIndex) {
-        try {
+        return SyncedMark.onceAwaited(() -> {
             MemberFolder.sync(Objects.requireNonNull(segments));
-            return CompletableFuture.completedFuture(null);
+            Objects.requireNonNull(synced).write(logIndex);
+        });
+    }
+
+    /** A new leader overwrites entries from this one on. The mark is lowered again, as their sync may be under way. */
+    @Override
+    public CompletableFuture<Void> truncate(long logIndex) {
+        SyncedMark.Change lowering = () -> Objects.requireNonNull(synced).lowerTo(logIndex - 1);
+        try {
+            lowering.make();
+            return SyncedMark.onceAwaited(lowering);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }

@@ -130,6 +130,7 @@ final class MemberFolder {
             }
             setAside(damage.unusable(), damage.toBeCut());
             damage.mendTerm();
+            damage.mendMark();
         } catch (OverlappingFileLockException e) {
             throw new IOException(folder + " is still in use", e);
         }

@@ -78,6 +78,8 @@ final class RatisSettings {
         RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf("3MB"));
         RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
         RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
+        // The library then waits for the state machine after its own sync, and not before, as SyncedMark needs.
+        RaftServerConfigKeys.Log.StateMachineData.setSync(properties, false);
         // A tail torn by a power loss was never acknowledged. DamagedLog sees to any other damage.
         RaftServerConfigKeys.Log.setCorruptionPolicy(
                 properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);

@@ -142,7 +142,7 @@ class DamagedFolderTest {
         try (TestCluster cluster = new TestCluster(root, 1).found()) {
             cluster.commit(new Command.StartSeries("early", 1));
             Path crashed = root.resolve("crashed");
-            PathUtils.copyDirectory(cluster.folder("c0"), crashed);
+            cluster.copyAsACrashLeavesIt("c0", crashed);
             Path segment = find(crashed, OPEN_SEGMENT);
             byte[] before = Files.readAllBytes(segment);
             byte[] plan = new byte[5 * PAGE];
@@ -172,6 +172,64 @@ class DamagedFolderTest {
                 cluster.start("c0");
                 cluster.assertSeriesEverywhere(Map.of("early", 1L, "late", 2L));
             }
+        }
+    }
+
+    enum Loss {
+        ZEROS,
+        END_OF_THE_FILE,
+        CHECKSUM,
+        SEGMENT
+    }
+
+    /** Each of them leaves bytes that a write which never ended could have left. */
+    @ParameterizedTest
+    @EnumSource
+    void anAcknowledgedEntryDoesNotPassForATornWrite(Loss loss) throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 1).found()) {
+            cluster.commit(new Command.StartSeries("early", 1));
+            byte[] before = Files.readAllBytes(find(cluster.folder("c0"), OPEN_SEGMENT));
+            cluster.commit(new Command.StartSeries("late", 1));
+            Path crashed = root.resolve("crashed");
+            cluster.copyAsACrashLeavesIt("c0", crashed);
+            cluster.stop("c0");
+            Path segment = find(crashed, OPEN_SEGMENT);
+            byte[] after = Files.readAllBytes(segment);
+            int start = Arrays.mismatch(before, after);
+            switch (loss) {
+                case ZEROS -> Files.write(segment, before);
+                case END_OF_THE_FILE -> Files.write(segment, Arrays.copyOf(after, start));
+                case CHECKSUM -> Files.write(segment, Arrays.copyOf(Arrays.copyOf(after, start + 3), after.length));
+                case SEGMENT -> Files.delete(segment);
+            }
+            PathUtils.deleteDirectory(cluster.folder("c0"));
+            Files.move(crashed, cluster.folder("c0"));
+
+            cluster.start("c0");
+            ReplicatedLedger member = cluster.running.get("c0");
+            cluster.await("it names the damage", () -> {
+                assertThat(member.standing().phase()).isNotEqualTo(Standing.Phase.VOTING);
+                return member.standing().detail().contains("are empty or damaged");
+            });
+        }
+    }
+
+    @Test
+    void theMarkMovesOnlyAfterTheLibrarysSyncAndGoesBackBeforeEntriesAreOverwritten() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 1).found()) {
+            LedgerMachine machine = cluster.leader().node().machine();
+            cluster.stop("c0");
+            SyncedMark mark = new SyncedMark(find(cluster.folder("c0"), OPEN_SEGMENT).getParent().getParent());
+            mark.write(7);
+
+            var beforeTheSync = machine.flush(9);
+            assertThat(mark.read()).hasValue(7);
+            var overwriting = machine.truncate(5);
+            assertThat(mark.read()).hasValue(4);
+            beforeTheSync.get();
+            assertThat(mark.read()).hasValue(9);
+            overwriting.get();
+            assertThat(mark.read()).hasValue(4);
         }
     }
 

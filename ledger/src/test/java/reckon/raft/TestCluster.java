@@ -285,11 +285,19 @@ final class TestCluster implements AutoCloseable {
     void backUp(String id) throws IOException {
         Path backup = root.resolve("backup-" + id);
         try {
-            PathUtils.copyDirectory(folder(id), backup);
+            copyAsACrashLeavesIt(id, backup);
         } catch (NoSuchFileException renamed) {
             PathUtils.deleteDirectory(backup);
             backUp(id);
         }
+    }
+
+    /** The mark of what is synced is read first, since it is never ahead of the log at any one moment. */
+    void copyAsACrashLeavesIt(String id, Path copy) throws IOException {
+        Path mark = Path.of("log", RaftNode.GROUP.getUuid().toString(), "synced");
+        byte[] synced = Files.readAllBytes(folder(id).resolve(mark));
+        PathUtils.copyDirectory(folder(id), copy);
+        Files.write(copy.resolve(mark), synced);
     }
 
     void rollBack(String id) throws IOException {
