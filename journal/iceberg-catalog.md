@@ -165,4 +165,4 @@ Up to 0.18.0 readers got the published files, and `run_key` was only a partition
 The price is high: served tables take their space twice in each namespace, the leader reads and writes every served byte once, and a reader that comes sooner waits for that. On S3 the bytes pass through the leader's temporary folder.
 None of this was timed at full size. In a folder, the leader refuses to take more than half of the free space. If pyiceberg mends its filter, the copies can go again.
 
-A copy's name follows from its original, so a new leader goes on where the last one stopped. Copies go when their run is retired or leaves the kept snapshots. The catalog's upkeep and `namespace list` make lost ones again.
+A copy's name follows from its original, so a new leader goes on where the last one stopped. Copies go when their run is retired or leaves the kept snapshots. The catalog's upkeep and `namespace list` make lost ones again, and each check of a run [damaged ones](bugs/damaged-served-copy.md).

@@ -67,9 +67,12 @@ final class DamagedLog {
                 .filter(one -> one.tail() != SegmentTail.EMPTY)
                 .map(Segment::file)
                 .toList();
-        lastSegment = kept.isEmpty() ? Optional.empty() : Optional.of(kept.getLast().file());
-        hasLostEntries = end.getIndex() < synced.orElse(-1) || segments.stream()
-                .anyMatch(one -> one.tail() == SegmentTail.DAMAGED || one.last().getIndex() > end.getIndex());
+        lastSegment =
+                kept.isEmpty() ? Optional.empty() : Optional.of(kept.getLast().file());
+        hasLostEntries = end.getIndex() < synced.orElse(-1)
+                || segments.stream()
+                        .anyMatch(one ->
+                                one.tail() == SegmentTail.DAMAGED || one.last().getIndex() > end.getIndex());
         Path membership = current.resolve("raft-meta.conf");
         if (Files.exists(membership)
                 && !agrees(

@@ -219,7 +219,8 @@ class DamagedFolderTest {
         try (TestCluster cluster = new TestCluster(root, 1).found()) {
             LedgerMachine machine = cluster.leader().node().machine();
             cluster.stop("c0");
-            SyncedMark mark = new SyncedMark(find(cluster.folder("c0"), OPEN_SEGMENT).getParent().getParent());
+            SyncedMark mark = new SyncedMark(
+                    find(cluster.folder("c0"), OPEN_SEGMENT).getParent().getParent());
             mark.write(7);
 
             var beforeTheSync = machine.flush(9);

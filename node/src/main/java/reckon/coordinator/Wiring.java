@@ -74,7 +74,13 @@ record Wiring(
 
         RequestPlanner requests = new RequestPlanner(majority, warehouse, planning, publisher, scheduler);
         RunPlanner planner = new RunPlanner(majority, warehouse, warehouseAddress, requests);
-        RunChecks checks = new RunChecks(majority, warehouse, warehouseAddress, planning.workerReads(scheduler));
+        CatalogHost catalog = CatalogHost.start(majority, warehouse, warehouseAddress, publisher, term);
+        RunChecks checks = new RunChecks(
+                majority,
+                warehouse,
+                warehouseAddress,
+                catalog.namespaces()::checkCopies,
+                planning.workerReads(scheduler));
         Holds holds = new Holds(majority, warehouseAddress, publisher, scheduler);
         Admission admission = new Admission(majority, warehouse, publisher, scheduler, planner, checks, holds);
 
@@ -105,7 +111,7 @@ record Wiring(
                         scheduler,
                         planner,
                         new Rationed<>(System::nanoTime, RunViews::isLarge)),
-                CatalogHost.start(majority, warehouse, warehouseAddress, publisher, term),
+                catalog,
                 new Preparations(requests, planning.sites(), warehouseAddress, keeping));
     }
 }

@@ -132,6 +132,7 @@ class CustodyOnEachStoreTest {
                     keeper.majority,
                     keeper.warehouse,
                     keeper.address(),
+                    (_, _, _) -> {},
                     new WorkerReads(
                             () -> List.of(worker),
                             () -> true,
@@ -142,6 +143,7 @@ class CustodyOnEachStoreTest {
                     keeper.majority,
                     keeper.warehouse,
                     keeper.address(),
+                    (_, _, _) -> {},
                     new WorkerReads(() -> fail("no worker is up"), () -> false, (_, _) -> fail("no worker is up")));
             alone.requireUnchanged(keeper.run("monday"));
             var unmounted = new ReckonException(ReckonException.Kind.DATA, "The file is missing");
@@ -149,6 +151,7 @@ class CustodyOnEachStoreTest {
                             keeper.majority,
                             keeper.warehouse,
                             keeper.address(),
+                            (_, _, _) -> {},
                             new WorkerReads(
                                     () -> List.of(worker),
                                     () -> true,
@@ -253,6 +256,7 @@ class CustodyOnEachStoreTest {
                     keeper.majority,
                     keeper.warehouse,
                     keeper.address(),
+                    (_, _, _) -> {},
                     new WorkerReads(List::of, () -> false, (_, _) -> fail("no worker is up")));
 
             assertThat(keeper.problem()).contains("not mounted");

@@ -3,6 +3,7 @@ package reckon.acceptance.nights;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.TreeMap;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +77,27 @@ class DamagedOutputTest {
                     "only its scan reads the file, and fails the run",
                     () -> assertThat(refusal).isNotNull());
         }
+    }
+
+    @Test
+    void aCheckMakesTheDamagedCopyThatIsServedAgain(Office office) throws IOException {
+        office.publish("first", "CREATE TABLE t AS SELECT hash(range) >> 1 AS id FROM range(50000);");
+        office.call(List.of("namespace", "create", "decaying", office.key("first")))
+                .expect(0);
+        Path copy =
+                FileUtils.listFiles(new File(office.warehouse(), ".reckon/iceberg"), new String[] {"keyed"}, true)
+                        .stream()
+                        .map(File::toPath)
+                        .filter(file -> file.toString().contains("decaying"))
+                        .findFirst()
+                        .orElseThrow();
+        byte[] sound = Files.readAllBytes(copy);
+
+        flip(copy);
+        office.output("first").expect(0);
+
+        assertThat(copy).hasBinaryContent(sound);
+        office.call(List.of("namespace", "drop", "decaying")).expect(0);
     }
 
     @Test

@@ -45,7 +45,11 @@ final class HistoryLog {
         Records folder = warehouse.records().within("iceberg").within(namespace.folder());
         versions = folder.within("versions");
         manifests = folder.within("manifests");
-        copies = new KeyedCopies(warehouse, address, folder.within("data"));
+        copies = new KeyedCopies(
+                warehouse,
+                address,
+                folder.within("data"),
+                String.join("/", Records.FOLDER, "iceberg", namespace.folder(), "data"));
     }
 
     Namespace namespace() {
@@ -60,32 +64,60 @@ final class HistoryLog {
         return manifests;
     }
 
+    KeyedCopies copies() {
+        return copies;
+    }
+
     /** Its current snapshot is the ledger as it stood at some time during this call. */
     private History current() {
         Version last = latest();
-        return !last.isOutdated && last.history.shows(ledger.now(namespace.path())) ? last.history : advance(NONE);
+        return !last.isOutdated && last.history.shows(ledger.now(namespace.path()))
+                ? last.history
+                : advance(NONE, NONE);
     }
 
     /** As {@link #current}, but it lists the files first. If one is lost, all are made again, without the earlier snapshots. */
     History mended() {
         Version last = latest();
-        return Set.copyOf(manifests.names("")).containsAll(filesOf(last.history)) ? current() : advance(last.number);
+        return Set.copyOf(manifests.names("")).containsAll(filesOf(last.history))
+                ? current()
+                : advance(last.number, NONE);
     }
 
     /** As {@link #mended}, but it looks for lost copies too, which are too many to list for each reader. */
-    History whole() {
+    NamespaceStatus whole() {
         History history = mended();
-        // The length of a copy that could not be made at first is not in its manifest.
-        return copies.mend(history.runs()) ? advance(latest().number) : history;
+        List<History.Member> lacking = copies.lackingAmong(history.runs());
+        KeyedCopies.Made made = copies.make(lacking);
+        // A manifest does not have the length of a copy whose original was lost when it was written.
+        boolean hasWrongLengths = lacking.stream()
+                .flatMap(run -> run.parts().values().stream())
+                .anyMatch(part -> manifests
+                        .parse(part.manifest(), in -> Manifests.hasOtherLengths(in, made))
+                        .orElse(false));
+        return NamespaceStatus.of(
+                this,
+                hasWrongLengths ? advance(NONE, latest().number) : history,
+                made.trouble()
+                        .map(trouble -> "The readers of %s fail until it is copied. %s"
+                                .formatted(
+                                        lacking.size() == 1
+                                                ? "run '" + lacking.getFirst().key() + "'"
+                                                : "each of " + lacking.size() + " runs",
+                                        trouble.getMessage()))
+                        .orElse(null));
     }
 
-    /** @param broken the number of a version that has lost files */
-    private synchronized History advance(long broken) {
+    /**
+     * @param broken the number of a version that has lost files
+     * @param outdated that of one whose manifests must be written again
+     */
+    private synchronized History advance(long broken, long outdated) {
         while (true) {
             Version last = latest();
             Ledger.Moment moment = ledger.now(namespace.path());
             History before = last.number == broken ? last.history.withoutSnapshots() : last.history;
-            boolean renews = last.isOutdated && last.number != broken;
+            boolean renews = (last.isOutdated || last.number == outdated) && last.number != broken;
             if (!renews && before.shows(moment)) {
                 return before;
             }
@@ -196,7 +228,7 @@ final class HistoryLog {
         });
     }
 
-    private static String nameOf(long number) {
+    static String nameOf(long number) {
         return String.format(Locale.ROOT, "%0" + DIGITS + "d", number);
     }
 }

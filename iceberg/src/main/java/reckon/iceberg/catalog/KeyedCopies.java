@@ -5,25 +5,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.input.Failures;
 import reckon.input.Parallel;
 import reckon.input.Scratch;
 import reckon.input.pin.PublishedFile;
 import reckon.input.store.OpenFile;
+import reckon.input.store.ReadHash;
 import reckon.input.store.Store;
 import reckon.parquet.AddedColumn;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
+import reckon.plan.TaskReport.OutputFile;
 import reckon.warehouse.Records;
 import reckon.warehouse.Warehouse;
 
@@ -31,18 +35,25 @@ import reckon.warehouse.Warehouse;
  * The files that readers are given: a copy of each published one, with its run's key as a column. pyiceberg takes a column
  * that a file lacks for NULL in a filter, unless it is selected too, whatever the file's partition says.
  *
- * <p>A copy's name and bytes follow from its original, so any leader can make it, or go on where another has stopped. One whose
- * original is lost or damaged is left out. That fails the readers of its table, and no others.
+ * <p>A copy's name, bytes and checksum follow from its original, so any leader can make it, or go on where another has stopped.
+ * One that cannot be made is left out. That fails the readers of its rows, and no others.
+ *
+ * @param path of the folder in the warehouse
  */
-record KeyedCopies(Warehouse warehouse, String address, Records folder) {
+record KeyedCopies(Warehouse warehouse, String address, Records folder, String path) {
+    private static final Logger LOG = LoggerFactory.getLogger(KeyedCopies.class);
+
     /** A glob for Parquet files that enters hidden folders must not meet each row twice. */
     private static final String ENDING = ".keyed";
 
     private static final int AT_ONCE = 4;
     private static final int STRIDE_BYTES = 4 << 20;
 
-    /** The lengths of the copies that exist, by their addresses. */
-    record Made(KeyedCopies copies, Map<String, Long> bytes) {
+    /**
+     * @param bytes the lengths of the copies, by their addresses, unless their originals are lost
+     * @param trouble why copies of sound originals are still lacking
+     */
+    record Made(KeyedCopies copies, Map<String, Long> bytes, Optional<ReckonException> trouble) {
         /** @param original its address in a manifest */
         String uriOf(String runId, String original) {
             return copies.isCopy(original) ? original : copies.uriOf(nameOf(runId, original));
@@ -54,6 +65,9 @@ record KeyedCopies(Warehouse warehouse, String address, Records folder) {
     }
 
     private record Wanted(String name, PublishedFile file) {}
+
+    /** @param copy as if it had been published */
+    private record Planned(Wanted wanted, PublishedFile copy) {}
 
     private static String prefixOf(String runId) {
         return UUID.nameUUIDFromBytes(runId.getBytes(UTF_8)) + "_";
@@ -81,20 +95,66 @@ record KeyedCopies(Warehouse warehouse, String address, Records folder) {
      * @param runs their keys, by their ids
      */
     Made make(Map<String, String> runs) {
-        List<Wanted> wanted = Parallel.map(List.copyOf(runs.entrySet()), AT_ONCE, this::filesOf).stream()
+        List<Planned> planned = plan(Parallel.map(List.copyOf(runs.entrySet()), AT_ONCE, this::filesOf).stream()
                 .flatMap(List::stream)
-                .toList();
-        Set<String> present = wanted.isEmpty() ? Set.of() : Set.copyOf(folder.names(""));
-        requireRoom(Lists.filter(wanted, copy -> !present.contains(copy.name)));
-        Store store = Store.at(address, true);
-        List<Optional<Long>> lengths =
-                Parallel.map(wanted, AT_ONCE, copy -> unlessLost(() -> make(store, copy, present.contains(copy.name))));
-        Map<String, Long> bytes = new HashMap<>();
-        for (int i = 0; i < wanted.size(); i++) {
-            String uri = uriOf(wanted.get(i).name);
-            lengths.get(i).ifPresent(length -> bytes.put(uri, length));
+                .toList());
+        Map<String, Long> bytes = planned.stream()
+                .collect(Collectors.toMap(
+                        one -> uriOf(one.wanted.name), one -> one.copy.written().bytes()));
+        Set<String> present = planned.isEmpty() ? Set.of() : Set.copyOf(folder.names(""));
+        List<Wanted> lacking = Lists.filter(Lists.map(planned, Planned::wanted), copy -> !present.contains(copy.name));
+        try {
+            requireRoom(lacking);
+            var _ = Parallel.map(lacking, AT_ONCE, this::store);
+            return new Made(this, bytes, Optional.empty());
+        } catch (ReckonException e) {
+            return new Made(this, bytes, Optional.of(e));
         }
-        return new Made(this, bytes);
+    }
+
+    /** Makes those copies of a run again that exist and are damaged. Its own files must be sound. */
+    void check(String runId, String key, Predicate<List<PublishedFile>> areSound) {
+        Set<String> present = Set.copyOf(folder.names(prefixOf(runId)));
+        if (present.isEmpty()) {
+            return;
+        }
+        List<Planned> planned = plan(Lists.filter(filesOf(Map.entry(runId, key)), copy -> present.contains(copy.name)));
+        if (areSound.test(Lists.map(planned, Planned::copy))) {
+            return;
+        }
+        for (Planned one : planned) {
+            if (!areSound.test(List.of(one.copy)) && folder.exists(one.wanted.name)) {
+                LOG.warn(
+                        "The served copy {} is damaged, and is made again",
+                        one.copy.written().location());
+                folder.delete(one.wanted.name);
+                var _ = store(one.wanted);
+            }
+        }
+    }
+
+    private List<Planned> plan(List<Wanted> wanted) {
+        return Parallel.map(wanted, AT_ONCE, one -> withOriginal(one, (open, keyed) -> plan(one, open, keyed))).stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private Planned plan(Wanted wanted, OpenFile open, AddedColumn keyed) {
+        OutputFile original = wanted.file.written();
+        byte[] footer = open.read(keyed.keptBytes(), (int) (open.size() - keyed.keptBytes()));
+        Integer published = original.checksum();
+        var copy = new OutputFile(
+                original.table(),
+                folder.locationOf(wanted.name),
+                original.rows(),
+                keyed.fileBytes(),
+                null,
+                published == null ? null : ReadHash.withOtherEnd(published, footer, keyed.end()),
+                null,
+                null,
+                null,
+                List.of());
+        return new Planned(wanted, new PublishedFile(wanted.file.key(), path + "/" + wanted.name, copy));
     }
 
     private List<Wanted> filesOf(Map.Entry<String, String> run) {
@@ -124,27 +184,29 @@ record KeyedCopies(Warehouse warehouse, String address, Records folder) {
             if (e.kind() != ReckonException.Kind.DATA) {
                 throw e;
             }
-            LoggerFactory.getLogger(KeyedCopies.class)
-                    .warn("A served table lacks rows, so its readers fail: {}", e.getMessage());
+            LOG.warn("A served table lacks rows, so its readers fail: {}", e.getMessage());
             return Optional.empty();
         }
     }
 
-    /** Returns its length. */
-    private long make(Store store, Wanted copy, boolean exists) {
+    private <T> Optional<T> withOriginal(Wanted copy, BiFunction<OpenFile, AddedColumn, T> use) {
+        Store store = Store.at(address, true);
         PublishedFile file = copy.file;
-        return Failures.reading(file.path(), () -> {
+        return unlessLost(() -> Failures.reading(file.path(), () -> {
             try (OpenFile open = store.open(file.entryIn(store))) {
-                AddedColumn keyed = AddedColumn.to(open, Fields.RUN_KEY.name(), file.key());
-                if (!exists) {
-                    Path spool = Scratch.newPath(ENDING);
-                    try {
-                        folder.store(copy.name, spool, out -> write(file, open, keyed, out));
-                    } finally {
-                        Scratch.delete(spool);
-                    }
-                }
-                return keyed.fileBytes();
+                return use.apply(open, AddedColumn.to(open, Fields.RUN_KEY.name(), file.key()));
+            }
+        }));
+    }
+
+    private Optional<Wanted> store(Wanted copy) {
+        return withOriginal(copy, (open, keyed) -> {
+            Path spool = Scratch.newPath(ENDING);
+            try {
+                folder.store(copy.name, spool, out -> write(copy.file, open, keyed, out));
+                return copy;
+            } finally {
+                Scratch.delete(spool);
             }
         });
     }
@@ -163,16 +225,19 @@ record KeyedCopies(Warehouse warehouse, String address, Records folder) {
         file.require(() -> published == null || published == (int) sum.getValue());
     }
 
-    /** Makes the copies that these runs lack, as far as their originals can be read. Returns whether it has made any. */
-    boolean mend(List<History.Member> runs) {
+    /** Those of these runs that have fewer copies than files. */
+    List<History.Member> lackingAmong(List<History.Member> runs) {
         Map<String, Long> counts = counts();
-        Map<String, String> lacking = runs.stream()
-                .filter(run -> counts.getOrDefault(prefixOf(run.id()), 0L)
+        return Lists.filter(
+                runs,
+                run -> counts.getOrDefault(prefixOf(run.id()), 0L)
                         < run.parts().values().stream()
                                 .mapToLong(History.Part::files)
-                                .sum())
-                .collect(Collectors.toMap(History.Member::id, History.Member::key, (key, _) -> key));
-        return !lacking.isEmpty() && !make(lacking).bytes().isEmpty() && !counts().equals(counts);
+                                .sum());
+    }
+
+    Made make(List<History.Member> runs) {
+        return make(runs.stream().collect(Collectors.toMap(History.Member::id, History.Member::key, (key, _) -> key)));
     }
 
     private Map<String, Long> counts() {

@@ -11,6 +11,8 @@ import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.StreamSupport;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileStream;
@@ -89,12 +91,27 @@ final class Manifests {
 
     /** Whether it names the published files themselves, as releases up to 0.18.0 wrote it. */
     static boolean namesOriginals(InputStream manifest, KeyedCopies copies) throws IOException {
+        return namesAny(
+                manifest,
+                1,
+                file -> !copies.isCopy(file.get(DataFile.FILE_PATH.name()).toString()));
+    }
+
+    static boolean hasOtherLengths(InputStream manifest, KeyedCopies.Made copies) throws IOException {
+        return namesAny(manifest, Long.MAX_VALUE, file -> {
+            long bytes = (long) file.get(DataFile.FILE_SIZE.name());
+            return copies.bytesOf(file.get(DataFile.FILE_PATH.name()).toString(), bytes) != bytes;
+        });
+    }
+
+    private static boolean namesAny(InputStream manifest, long amongFirst, Predicate<GenericRecord> wanted)
+            throws IOException {
         InputStream whole = new ByteArrayInputStream(manifest.readAllBytes());
         try (DataFileStream<GenericRecord> entries = new DataFileStream<>(whole, new GenericDatumReader<>())) {
-            return entries.hasNext()
-                    && !copies.isCopy(fileOf(entries.next())
-                            .get(DataFile.FILE_PATH.name())
-                            .toString());
+            return StreamSupport.stream(entries.spliterator(), false)
+                    .limit(amongFirst)
+                    .map(Manifests::fileOf)
+                    .anyMatch(wanted);
         } catch (IOException | AvroRuntimeException _) {
             // A damaged one fails the readers of its own table, and must not stop the others.
             return false;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param pinned the name under which readers find the current snapshot, also once there are later ones
  * @param tables those that are served
  * @param refused why each of the others is not
- * @param problem why nothing is served
+ * @param problem why nothing is served, or not all
  */
 public record NamespaceStatus(
         String name,
@@ -20,7 +20,7 @@ public record NamespaceStatus(
         List<String> tables,
         SortedMap<String, String> refused,
         @Nullable String problem) {
-    static NamespaceStatus of(HistoryLog log, History history) {
+    static NamespaceStatus of(HistoryLog log, History history, @Nullable String problem) {
         Namespace namespace = log.namespace();
         List<String> tables = new ArrayList<>();
         SortedMap<String, String> refused = new TreeMap<>();
@@ -40,7 +40,7 @@ public record NamespaceStatus(
                 history.standing().size(),
                 tables,
                 refused,
-                null);
+                problem);
     }
 
     static NamespaceStatus failing(String name, String pattern, String problem) {

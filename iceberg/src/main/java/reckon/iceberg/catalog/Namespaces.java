@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import reckon.input.pin.PublishedFile;
 import reckon.plan.ReckonException;
 import reckon.warehouse.Warehouse;
 
@@ -84,11 +86,22 @@ public final class Namespaces {
         Optional<HistoryLog> found = Optional.empty();
         try {
             found = find(name);
-            return found.map(log -> NamespaceStatus.of(log, log.whole()));
+            return found.map(HistoryLog::whole);
         } catch (ReckonException e) {
             String pattern = found.map(log -> log.namespace().pattern()).orElse("");
             return Optional.of(NamespaceStatus.failing(name, pattern, e.getMessage()));
         }
+    }
+
+    /**
+     * Makes each damaged copy of a sound run again.
+     *
+     * @param areSound reads files whole, and compares them with their checksums
+     */
+    public void checkCopies(String runId, String key, Predicate<List<PublishedFile>> areSound) {
+        names().stream()
+                .flatMap(name -> definitions.unlessDamaged(name).stream())
+                .forEach(namespace -> logOf(namespace).copies().check(runId, key, areSound));
     }
 
     /** Deletes the metadata of expired snapshots. */

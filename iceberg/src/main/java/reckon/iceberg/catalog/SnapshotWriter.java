@@ -66,9 +66,11 @@ record SnapshotWriter(Warehouse warehouse, String address, Records folder, Keyed
         List<History.Snapshot> snapshots = Lists.map(
                 old.snapshots(),
                 snapshot -> new History.Snapshot(
-                        snapshot.id(), snapshot.parentId(), snapshot.tag(), snapshot.prefix() + "-" + prefix));
-        KeyedCopies.Made made = copies.make(old.runs().stream()
-                .collect(Collectors.toMap(History.Member::id, History.Member::key, (key, _) -> key)));
+                        snapshot.id(),
+                        snapshot.parentId(),
+                        snapshot.tag(),
+                        HistoryLog.nameOf(snapshot.version()) + "-" + prefix));
+        KeyedCopies.Made made = copies.make(old.runs());
         History copy = new History(
                 old.place(), snapshots, Parallel.map(old.runs(), AT_ONCE, run -> copy(run, made)), old.layouts());
         snapshots.forEach(snapshot -> writeLists(copy, snapshot));

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.StreamSupport;
 import org.apache.avro.file.DataFileReader;
 import org.apache.avro.file.DataFileWriter;
@@ -27,8 +31,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.input.pin.PublishedFile;
 import reckon.plan.Json;
 import reckon.plan.Partitioning;
+import reckon.plan.ReckonException;
+import reckon.warehouse.LateChecksums;
+import reckon.warehouse.Records;
 import reckon.warehouse.Warehouse;
 
 class NamespacesTest {
@@ -243,21 +251,74 @@ class NamespacesTest {
     }
 
     @Test
-    void aCopyThatIsDamagedIsMadeAgain() throws IOException {
-        publish("night-1", "1 AS v");
+    void aCopyThatIsDamagedIsMadeAgainAndASoundOneIsLeft() throws IOException {
+        publish("night-1", "i AS v FROM range(300000) r(i)");
+        Warehouse opened = Warehouse.open(warehouse.toString());
+        Warehouse.Published run = opened.find("night-1").orElseThrow();
+        opened.records().create("identity.json", new byte[0]);
+        new LateChecksums(opened.records())
+                .keep(run, PublishedFile.summed(warehouse.toString(), PublishedFile.allOf(run)));
         Path copy = copies().getFirst().toPath();
         byte[] sound = Files.readAllBytes(copy);
-        byte[] damaged = sound.clone();
-        damaged[damaged.length / 8] ^= 1;
-        Files.write(copy, damaged);
+        Files.setLastModifiedTime(copy, FileTime.fromMillis(0));
+        namespaces.checkCopies("night-1", "night-1", this::areSound);
+        assertThat(Files.getLastModifiedTime(copy).toMillis()).isZero();
 
-        assertThat(namespaces.refresh().getFirst().problem()).isNull();
-        expectToFail(
-                "nothing checks the bytes of a copy", () -> assertThat(copy).hasBinaryContent(sound));
+        for (int at : List.of(0, sound.length / 8, sound.length - 20, sound.length)) {
+            byte[] damaged = Arrays.copyOf(sound, Math.max(sound.length, at + 1));
+            damaged[at] ^= 1;
+            Files.write(copy, damaged);
+            namespaces.checkCopies("night-1", "night-1", this::areSound);
+            assertThat(copy).hasBinaryContent(sound);
+        }
+    }
 
-        Files.delete(copy);
+    private boolean areSound(List<PublishedFile> files) {
+        try {
+            files.forEach(file -> file.requireSame(
+                    PublishedFile.summed(warehouse.toString(), List.of(file)).getFirst()));
+            return true;
+        } catch (ReckonException damaged) {
+            return false;
+        }
+    }
+
+    @Test
+    void aLostCopyIsMadeAgainWithinItsSnapshots() throws IOException {
+        publish("night-1", "1 AS v");
+        List<Snapshot> before = publish("night-2", "2 AS v").snapshots();
+        copies().forEach(FileUtils::deleteQuietly);
+
         namespaces.refresh();
-        assertThat(copy).hasBinaryContent(sound);
+
+        assertThat(servedKeys()).containsExactly("night-1 1 1", "night-2 1 2");
+        assertThat(load(namespaces).snapshots()).isEqualTo(before);
+    }
+
+    @Test
+    void aNightWithoutRoomForItsCopyFailsOnlyItsOwnReadersAndOnlyUntilThereIsRoom() throws IOException {
+        AtomicLong room = new AtomicLong(Long.MAX_VALUE);
+        namespaces = new Namespaces(
+                withRoom(Warehouse.class, Warehouse.open(warehouse.toString()), room), warehouse.toString(), books);
+        publish("night-1", "1 AS v");
+        room.set(0);
+
+        assertThat(publish("night-2", "2 AS v").currentSnapshot().summary()).containsEntry("total-records", "2");
+        assertThat(answer(namespaces, "billing@after-night-1").status()).isEqualTo(200);
+        assertThat(copies()).hasSize(1);
+        assertThat(namespaces.refresh().getFirst().problem()).contains("run 'night-2'", "Make room");
+
+        room.set(Long.MAX_VALUE);
+        assertThat(namespaces.refresh().getFirst().problem()).isNull();
+        assertThat(servedKeys()).containsExactly("night-1 1 1", "night-2 1 2");
+        assertThat(load(namespaces).refs()).containsOnlyKeys("main", "after-night-1", "after-night-2");
+    }
+
+    private static <T> T withRoom(Class<T> type, T real, AtomicLong room) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, words) -> {
+            Object answer = method.getName().equals("freeBytes") ? room.get() : method.invoke(real, words);
+            return answer instanceof Records records ? withRoom(Records.class, records, room) : answer;
+        }));
     }
 
     private static void expectToFail(String bug, Runnable promise) {
@@ -305,6 +366,28 @@ class NamespacesTest {
 
         assertThat(servedKeys()).containsExactly("night-1 1 1", "night-2 1 2");
         assertThat(load(namespaces).refs()).containsKeys("after-night-1", "after-night-2");
+    }
+
+    /** As when its original was lost while its manifest was written. Each renewal names the files anew. */
+    @Test
+    void aManifestGetsTheLengthOfACopyThatIsMadeLateAndAllTagsStay() throws IOException {
+        publish("night-1", "1 AS v");
+        publish("night-2", "2 AS v");
+        for (int renewal = 0; renewal < 10; renewal++) {
+            String list = load(namespaces).currentSnapshot().manifestListLocation();
+            String manifest = recordsOf(list).getFirst().get("manifest_path").toString();
+            GenericRecord entry = recordsOf(manifest).getFirst();
+            ((GenericRecord) entry.get("data_file")).put("file_size_in_bytes", 1L);
+            try (var writer = new DataFileWriter<GenericRecord>(new GenericDatumWriter<>())) {
+                writer.create(entry.getSchema(), new File(URI.create(manifest))).append(entry);
+            }
+            copies().forEach(FileUtils::deleteQuietly);
+
+            assertThat(namespaces.refresh().getFirst().problem()).isNull();
+
+            assertThat(servedKeys()).containsExactly("night-1 1 1", "night-2 1 2");
+            assertThat(load(namespaces).refs()).containsKeys("after-night-1", "after-night-2");
+        }
     }
 
     @Test

@@ -58,7 +58,7 @@ public final class CatalogHost implements Ledger {
         return host;
     }
 
-    Namespaces namespaces() {
+    public Namespaces namespaces() {
         return namespaces;
     }
 

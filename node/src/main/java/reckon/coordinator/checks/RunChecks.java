@@ -26,18 +26,24 @@ import reckon.warehouse.Warehouse;
 
 /** Compares published runs with their manifests, and keeps the outcome in the ledger. Safe for any thread; it blocks. */
 public final class RunChecks {
+    public interface ServedCopies {
+        /** Makes each copy of the run's files again that is not sound. */
+        void check(String runId, String key, Predicate<List<PublishedFile>> areSound);
+    }
+
     private final Majority majority;
     private final Warehouse warehouse;
     private final String warehouseAddress;
-
+    private final ServedCopies served;
     private final WorkerReads reads;
     private final SharedReads shared = new SharedReads(4, Duration.ofMinutes(5));
 
-    public RunChecks(Majority majority, Warehouse warehouse, String warehouseAddress, WorkerReads reads) {
+    public RunChecks(
+            Majority majority, Warehouse warehouse, String warehouseAddress, ServedCopies served, WorkerReads reads) {
         this.majority = majority;
         this.warehouse = warehouse;
         this.warehouseAddress = warehouseAddress;
-
+        this.served = served;
         this.reads = reads;
     }
 
@@ -127,7 +133,22 @@ public final class RunChecks {
         return check;
     }
 
+    /** The copies that namespaces serve are read too. Their damage is mended, and so is none of the run's. */
     private String damageOfTables(Run run, Function<List<PublishedFile>, List<OutputFile>> read) {
+        String damage = damageOfOriginals(run, read);
+        if (damage.isEmpty() && run.hasTables()) {
+            served.check(
+                    run.id(),
+                    run.key(),
+                    copies -> damageIn(() -> {
+                                var _ = read.apply(copies);
+                            })
+                            .isEmpty());
+        }
+        return damage;
+    }
+
+    private String damageOfOriginals(Run run, Function<List<PublishedFile>, List<OutputFile>> read) {
         return damageIn(() -> {
             if (run.hasTables()) {
                 Warehouse.Published published = PublishedFile.manifestOf(warehouse, run.key(), run.id());

@@ -151,13 +151,28 @@ public final class ReadHash {
     private int crc() {
         int crc = 0;
         for (Map.Entry<Long, CRC32C> run : runs.entrySet()) {
-            int term = (int) run.getValue().getValue();
-            for (long following = fileBytes - run.getKey(); following != 0; following &= following - 1) {
-                term = multiply(term, SHIFTS[Long.numberOfTrailingZeros(following)]);
-            }
-            crc ^= term;
+            crc ^= shifted((int) run.getValue().getValue(), fileBytes - run.getKey());
         }
         return crc;
+    }
+
+    /** The CRC of a file that has this one, once its end has given way to another that is no shorter. */
+    public static int withOtherEnd(int crc, byte[] former, byte[] end) {
+        return shifted(crc ^ crcOf(former), end.length - former.length) ^ crcOf(end);
+    }
+
+    private static int crcOf(byte[] bytes) {
+        CRC32C sum = new CRC32C();
+        sum.update(bytes);
+        return (int) sum.getValue();
+    }
+
+    private static int shifted(int crc, long followingBytes) {
+        int term = crc;
+        for (long following = followingBytes; following != 0; following &= following - 1) {
+            term = multiply(term, SHIFTS[Long.numberOfTrailingZeros(following)]);
+        }
+        return term;
     }
 
     private static int multiply(int first, int second) {
