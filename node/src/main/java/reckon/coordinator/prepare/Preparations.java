@@ -60,6 +60,7 @@ public final class Preparations {
     /** One pass can use every slot, and a second of the same night would read the same files. */
     private final ReentrantLock turn = new ReentrantLock(true);
 
+    private final Regroupings regroupings = new Regroupings();
     private final PassTimes times = new PassTimes(System::nanoTime);
     private final SequencedMap<Night, Latest> latest = new LinkedHashMap<>();
 
@@ -169,6 +170,12 @@ public final class Preparations {
         for (SourceFiles files : mostFirst) {
             Dealing.deal(files, headStart.partOf(files.source), slots, room.bytesFor(night, files.stable()), isOver);
             room.note(night, pass.storedBytes());
+        }
+        for (SourceFiles files : mostFirst) {
+            if (files.filesIn(SourceFiles.State.PENDING).isEmpty()
+                    && room.allowsRegrouping(night, files.stable(), files.storedBytes())) {
+                regroupings.regroup(request, arrived, files, shelf, slots);
+            }
         }
     }
 

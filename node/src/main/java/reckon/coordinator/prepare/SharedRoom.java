@@ -46,6 +46,11 @@ final class SharedRoom {
         nights.put(night, new Taken(clockNanos.getAsLong(), bytes));
     }
 
+    /** Whether all rows fit when they are also regrouped, some of them twice. */
+    synchronized boolean allowsRegrouping(Night night, StableScan scan, long bytes) {
+        return (bytes + mostBytes - bytesFor(night, scan)) * 5 / 2 <= mostBytes;
+    }
+
     /** What all other rows leave to those of one scan. */
     synchronized long bytesFor(Night night, StableScan scan) {
         nights.values().removeIf(taken -> clockNanos.getAsLong() - taken.nanos() > CLOSED.toNanos());
