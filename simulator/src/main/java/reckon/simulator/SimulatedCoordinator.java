@@ -26,7 +26,9 @@ final class SimulatedCoordinator extends Node {
     boolean isKnownCurrent;
 
     private final Simulation simulation;
-    private @Nullable SimulatedLeadership leadership;
+
+    @Nullable
+    SimulatedLeadership leadership;
 
     SimulatedCoordinator(String address, Machine machine, Simulation simulation) {
         super(address, machine, simulation.events);

@@ -167,6 +167,7 @@ final class SimulatedWorker extends Node implements WorkerEffects {
     @Override
     public void beginEarly(Job job) {
         simulation.begunEarly++;
+        simulation.bucket.begin(this, job);
         if (!early.add(job) || early.size() > simulation.model.slotsPerWorker()) {
             throw new BrokenPromise("A job has begun twice, or too many have begun early");
         }
@@ -247,9 +248,9 @@ final class SimulatedWorker extends Node implements WorkerEffects {
                 * (1 - tasks.foldingShare(job.stage(), input.foldedBytes()));
         simulation.foldedBytes += input.foldedBytes();
         after(0, () -> simulation.onStart.accept(this, job));
-        compute(
+        readAndCompute(
+                job,
                 seconds,
-                job::isCancelled,
                 () -> proceed(job, 0, () -> {
                     TaskReport report = tasks.execute(
                             job, input, copies.read(job.stage(), job.task()), run.lastNumber(job.run()), store::put);
@@ -264,6 +265,10 @@ final class SimulatedWorker extends Node implements WorkerEffects {
                         }
                     });
                 }));
+    }
+
+    private void readAndCompute(Job job, double seconds, Runnable then) {
+        simulation.bucket.await(this, job, () -> compute(seconds, job::isCancelled, then));
     }
 
     @Override

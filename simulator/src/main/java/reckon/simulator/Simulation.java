@@ -35,6 +35,7 @@ final class Simulation {
 
     final Events events = new Events();
     final Network network;
+    final SimulatedBucket bucket;
     final Promises promises = new Promises(this);
     final SimulatedWarehouse store = new SimulatedWarehouse(promises);
     final SimulatedShelf shelf = new SimulatedShelf(this);
@@ -101,6 +102,7 @@ final class Simulation {
         this.model = model;
         this.withholdsBeyondBytes = model.keptBlockBytes();
         this.network = new Network(events, model.overheads());
+        this.bucket = new SimulatedBucket(model.overheads());
         this.warehouse = new Machine.Line(model.overheads().storeRowsPerSecond());
         this.random = new SplittableRandom(seed);
         this.consensus = new Consensus(this);
