@@ -1,9 +1,9 @@
 package reckon.columns;
 
 import java.lang.ref.WeakReference;
+import java.lang.reflect.Array;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -21,53 +21,61 @@ public final class Loan implements AutoCloseable {
     /** Lengths have so many bits below their highest, so an array is at most an eighth too long. */
     private static final int FINE_BITS = 3;
 
-    /** The free arrays of all threads, by length. Each is its own lock. */
-    private static final List<ArrayDeque<WeakReference<byte[]>>> SHELVES = Stream.generate(
-                    ArrayDeque<WeakReference<byte[]>>::new)
-            .limit(shelfOf(MOST_BYTES) + 1L)
+    /** The free arrays of all threads, by their bytes and those of an element. Each is its own lock. */
+    private static final List<ArrayDeque<WeakReference<Object>>> SHELVES = Stream.generate(
+                    ArrayDeque<WeakReference<Object>>::new)
+            .limit(shelfOf(Long.BYTES, MOST_BYTES / Long.BYTES) + 1L)
             .toList();
 
     /** With assertions on, an array is overwritten when it comes back, so that tests fail if it was kept. */
     private static final boolean SPOILS = Loan.class.desiredAssertionStatus();
 
-    private final List<WeakReference<byte[]>> lent = new ArrayList<>();
+    private final List<WeakReference<Object>> lent = new ArrayList<>();
 
     public byte[] bytes(int length) {
-        if (length < LEAST_BYTES || length > MOST_BYTES) {
-            return new byte[length];
+        return (byte[]) take(Byte.BYTES, length);
+    }
+
+    /** An array of bytes, ints or longs. */
+    Object take(int elementBytes, int length) {
+        long bytes = (long) elementBytes * length;
+        if (bytes < LEAST_BYTES || bytes > MOST_BYTES) {
+            return Scratch.make(elementBytes, length);
         }
         int step = Integer.highestOneBit(length) >>> FINE_BITS;
         int rounded = (length + step - 1) & -step;
-        var shelf = SHELVES.get(shelfOf(rounded));
+        var shelf = SHELVES.get(shelfOf(elementBytes, rounded));
         synchronized (shelf) {
             for (var free = shelf.pollLast(); free != null; free = shelf.pollLast()) {
-                byte[] array = free.get();
+                Object array = free.get();
                 if (array != null) {
                     lent.add(free);
                     return array;
                 }
             }
         }
-        byte[] array = new byte[rounded];
+        Object array = Scratch.make(elementBytes, rounded);
         lent.add(new WeakReference<>(array));
         return array;
     }
 
-    private static int shelfOf(int rounded) {
-        int power = Integer.numberOfTrailingZeros(Integer.highestOneBit(rounded));
-        return (power << FINE_BITS) + (rounded >>> (power - FINE_BITS)) % (1 << FINE_BITS);
+    private static int shelfOf(int elementBytes, int rounded) {
+        int bytes = elementBytes * rounded;
+        int power = Integer.numberOfTrailingZeros(Integer.highestOneBit(bytes));
+        int size = (power << FINE_BITS) + (bytes >>> (power - FINE_BITS)) % (1 << FINE_BITS);
+        return 4 * size + Integer.numberOfTrailingZeros(elementBytes);
     }
 
     /** Takes back all that it has lent. It may lend again. */
     @Override
     public void close() {
-        for (WeakReference<byte[]> known : lent) {
-            byte[] array = known.get();
+        for (WeakReference<Object> known : lent) {
+            Object array = known.get();
             if (array != null) {
                 if (SPOILS) {
-                    Arrays.fill(array, (byte) 0xDE);
+                    Scratch.spoil(array);
                 }
-                var shelf = SHELVES.get(shelfOf(array.length));
+                var shelf = SHELVES.get(shelfOf(Scratch.elementBytesOf(array), Array.getLength(array)));
                 synchronized (shelf) {
                     shelf.addLast(known);
                 }

@@ -62,6 +62,9 @@ public final class Scratch implements AutoCloseable {
     /** A lent array lives until the scratch is closed, so a long formula gets new ones beyond what a thread may keep. */
     private long lentBytes;
 
+    /** For arrays that are too large for a thread to keep. */
+    private @Nullable Loan large;
+
     private Scratch(@Nullable Shelves shelves) {
         this.shelves = shelves;
     }
@@ -112,7 +115,11 @@ public final class Scratch implements AutoCloseable {
     }
 
     private Object take(int elementBytes, int length) {
-        if (shelves == null || lentBytes >= MOST_KEPT_BYTES || (long) elementBytes * length > MOST_KEPT_BYTES / 4) {
+        if (shelves != null && (long) elementBytes * length > MOST_KEPT_BYTES / 4) {
+            large = large == null ? new Loan() : large;
+            return large.take(elementBytes, length);
+        }
+        if (shelves == null || lentBytes >= MOST_KEPT_BYTES) {
             return make(elementBytes, length);
         }
         int rounded = Math.max(LEAST_LENGTH, Integer.highestOneBit(Math.max(1, 2 * length - 1)));
@@ -127,7 +134,7 @@ public final class Scratch implements AutoCloseable {
         return array;
     }
 
-    private static Object make(int elementBytes, int length) {
+    static Object make(int elementBytes, int length) {
         return switch (elementBytes) {
             case Long.BYTES -> new long[length];
             case Integer.BYTES -> new int[length];
@@ -138,9 +145,12 @@ public final class Scratch implements AutoCloseable {
     @Override
     public void close() {
         lentBytes = 0;
+        if (large != null) {
+            large.close();
+        }
         while (shelves != null && !lent.isEmpty()) {
             Object array = lent.removeLast();
-            int elementBytes = array instanceof long[] ? Long.BYTES : array instanceof int[] ? Integer.BYTES : 1;
+            int elementBytes = elementBytesOf(array);
             int length = Array.getLength(array);
             if (SPOILS) {
                 spoil(array);
@@ -151,7 +161,11 @@ public final class Scratch implements AutoCloseable {
         }
     }
 
-    private static void spoil(Object array) {
+    static int elementBytesOf(Object array) {
+        return array instanceof long[] ? Long.BYTES : array instanceof int[] ? Integer.BYTES : 1;
+    }
+
+    static void spoil(Object array) {
         switch (array) {
             case long[] longs -> Arrays.fill(longs, 0xDEADBEEFDEADBEEFL);
             case int[] ints -> Arrays.fill(ints, 0xDEADBEEF);
