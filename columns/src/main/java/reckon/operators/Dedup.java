@@ -114,9 +114,8 @@ public final class Dedup implements BlockingOperator {
 
     private void look() {
         nextLookBytes = 4 * heldBytes;
-        Repeats repeats = new Repeats(Lists.map(chunks, Chunk::hashes));
         int[] last = chunks.getLast().hashes();
-        if (repeats.among(last).length > MOST_REPEATED * last.length) {
+        if (Repeats.countOf(last, Lists.map(chunks, Chunk::hashes)) > MOST_REPEATED * last.length) {
             best = compareAll(takeChunks());
         }
     }

@@ -3,6 +3,7 @@ package reckon.operators;
 import java.util.Arrays;
 import java.util.List;
 import reckon.columns.Scratch;
+import reckon.plan.Lists;
 
 /**
  * Tells which of some hashes may occur twice. It misses none, and wrongly names under one in a hundred. Many hashes are
@@ -36,6 +37,24 @@ public final class Repeats {
                 words[placeOf(all[i], words.length)] |= bitsOf(all[i]);
             }
         }
+    }
+
+    /**
+     * How many of some hashes may repeat. Only those of the others are counted that resemble one of them.
+     *
+     * @param all these too
+     */
+    static int countOf(int[] some, List<int[]> all) {
+        Repeats own = new Repeats(List.of(some, some));
+        return new Repeats(Lists.map(all, own::keep)).among(some).length;
+    }
+
+    private int[] keep(int[] hashes) {
+        int[] kept = among(hashes);
+        for (int i = 0; i < kept.length; i++) {
+            kept[i] = hashes[kept[i]];
+        }
+        return kept;
     }
 
     private static int findAtOnce(List<int[]> hashes, int rows, int[] repeated, Scratch scratch) {
