@@ -4,6 +4,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Concatenation.Piece;
 import reckon.columns.Vector.Longs;
@@ -126,21 +127,44 @@ public final class BatchBuffer {
         if (batches.size() == 1) {
             return List.of(new Piece(scratch.read(batches.getFirst(), column), rows));
         }
+        Longs all = numbers(column, null, scratch, (_, _) -> {});
+        return all == null ? apart(column) : List.of(new Piece(all, rows));
+    }
+
+    /** All rows of one column, in that order. */
+    public Vector column(int column, Scatter order, Scratch scratch) {
+        Longs all = numbers(column, order, scratch, (_, _) -> {});
+        return all == null ? order.ordered(column(column, scratch), scratch) : all;
+    }
+
+    /**
+     * Null unless the column has numbers.
+     *
+     * @param order null for that in which they came
+     * @param reader sees those of each batch while they are in the cache, with the count of the rows before them
+     */
+    @Nullable
+    Longs numbers(int column, @Nullable Scatter order, Scratch scratch, ObjIntConsumer<Piece> reader) {
         long[] values = null;
         boolean[] nulls = null;
         int at = 0;
         for (Batch batch : batches) {
             try (Scratch brief = Scratch.open()) {
                 if (!(brief.read(batch, column) instanceof Longs piece)) {
-                    return apart(column);
+                    return null;
                 }
                 values = values == null ? scratch.longs(rows) : values;
                 nulls = nulls == null && piece.nulls() != null ? new boolean[rows] : nulls;
-                copy(piece, batch.rows(), values, nulls, at);
+                reader.accept(new Piece(piece, batch.rows()), at);
+                if (order == null) {
+                    copy(piece, batch.rows(), values, nulls, at);
+                } else {
+                    order.move(piece, at, batch.rows(), values, nulls);
+                }
             }
             at += batch.rows();
         }
-        return List.of(new Piece(new Longs(values == null ? new long[0] : values, nulls), rows));
+        return new Longs(values == null ? new long[0] : values, nulls);
     }
 
     private static void copy(Longs piece, int count, long[] values, boolean @Nullable [] nulls, int at) {

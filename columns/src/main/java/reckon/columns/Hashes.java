@@ -65,6 +65,16 @@ public final class Hashes {
         }
     }
 
+    /** For some of the rows, which begin there. */
+    static void foldAt(long[] hashes, int at, int rows, Vector canonical) {
+        try (Scratch scratch = Scratch.open()) {
+            long[] own = scratch.longs(rows);
+            System.arraycopy(hashes, at, own, 0, rows);
+            fold(own, rows, canonical);
+            System.arraycopy(own, 0, hashes, at, rows);
+        }
+    }
+
     /** A column that hashes as this one does, and at less cost if it is hashed more than once. */
     public static Vector summary(Vector canonical, int rows) {
         return new Longs(summaries(canonical, rows, Scratch.NONE), canonical.nulls());

@@ -11,6 +11,7 @@ import reckon.plan.Edge;
 import reckon.plan.Edge.Routing;
 import reckon.plan.TaskPorts;
 import reckon.plan.TaskReport;
+import reckon.plan.Type;
 
 /**
  * Sends one task's rows along one edge. It holds the batches as they came until its budget is full, then orders them
@@ -181,12 +182,21 @@ public final class Router {
                 return;
             }
         }
+        Type type = edge.columns().get(column).type();
+        if (order != null && savesBytesFirst()) {
+            Longs numbers = buffer.numbers(column, order, scratch, (piece, at) -> {
+                if (digestsLate) {
+                    Hashes.foldAt(hashes, at, piece.rows(), Canonical.of(type, piece.vector(), piece.rows()));
+                }
+            });
+            if (numbers != null) {
+                writer.addColumn(numbers);
+                return;
+            }
+        }
         Vector values = buffer.column(column, scratch);
         if (digestsLate) {
-            Hashes.fold(
-                    hashes,
-                    buffer.rows(),
-                    Canonical.of(edge.columns().get(column).type(), values, buffer.rows()));
+            Hashes.fold(hashes, buffer.rows(), Canonical.of(type, values, buffer.rows()));
         }
         if (order == null) {
             writer.addColumn(values);

@@ -2,6 +2,7 @@ package reckon.columns;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Concatenation.Piece;
 import reckon.columns.Vector.Bytes;
@@ -12,7 +13,7 @@ import reckon.columns.Vector.Longs;
  * Orders the rows of a {@link BatchBuffer} by partition, with a counting sort. Values are read in their order and written to
  * each partition's, so that neither side waits for memory.
  */
-final class Scatter {
+public final class Scatter {
     /** A partition, a destination, and one column in its new order. */
     static final int BYTES_PER_ROW = 2 * Integer.BYTES + Long.BYTES;
 
@@ -72,17 +73,26 @@ final class Scatter {
         return target;
     }
 
-    private long[] move(long[] values, long[] target) {
+    /** @param nulls is written only if the piece has any, and must then exist */
+    void move(Longs piece, int firstRow, int count, long[] values, boolean @Nullable [] nulls) {
+        move(piece.values(), firstRow, count, values);
+        boolean[] own = piece.nulls();
+        if (own != null) {
+            move(own, firstRow, count, Objects.requireNonNull(nulls));
+        }
+    }
+
+    private long[] move(long[] values, int firstRow, int count, long[] target) {
         int[] places = destinations;
-        for (int i = 0; i < rows; i++) {
-            target[places[i]] = values[i];
+        for (int i = 0; i < count; i++) {
+            target[places[firstRow + i]] = values[i];
         }
         return target;
     }
 
     Vector ordered(Vector all, Scratch scratch) {
         if (all instanceof Longs longs) {
-            return new Longs(move(longs.values(), scratch.longs(rows)), ordered(longs.nulls()));
+            return new Longs(move(longs.values(), 0, rows, scratch.longs(rows)), ordered(longs.nulls()));
         }
         if (all instanceof Bytes) {
             return strings(List.of(new Piece(all, rows)), scratch);
@@ -118,7 +128,7 @@ final class Scatter {
             return null;
         }
         boolean[] moved = new boolean[rows];
-        move(nulls, destinations, rows, moved);
+        move(nulls, 0, rows, moved);
         return moved;
     }
 
@@ -153,9 +163,9 @@ final class Scatter {
         }
     }
 
-    private static void move(boolean[] source, int[] destinations, int count, boolean[] target) {
+    private void move(boolean[] source, int firstRow, int count, boolean[] target) {
         for (int i = 0; i < count; i++) {
-            target[destinations[i]] = source[i];
+            target[destinations[firstRow + i]] = source[i];
         }
     }
 
