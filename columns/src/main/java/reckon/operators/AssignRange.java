@@ -96,27 +96,46 @@ public final class AssignRange {
             tied[ties] = row;
             ties += 1 - (int) ((difference | -difference) >>> 63);
         }
+        if (ties > 0 && hasPlainNumbers(cuts, 1) && hasPlainNumbers(keys, 1)) {
+            searchBySecondColumn(keys, tied, ties, ranges, scratch);
+            return;
+        }
         for (int i = 0; i < ties; i++) {
             int cut = before[tied[i]];
-            ranges[tied[i]] = searchTied(keys, tied[i], cut, endsOfEqualFirst[cut]);
+            ranges[tied[i]] = search(keys, tied[i], cut, endsOfEqualFirst[cut], 1);
         }
     }
 
-    /** A key with many rows ties with many cuts, and the second column mostly decides. */
-    private int searchTied(Keys keys, int row, int fromCut, int toCut) {
-        if (!hasPlainNumbers(cuts, 1) || !hasPlainNumbers(keys, 1)) {
-            return search(keys, row, fromCut, toCut, 1);
-        }
+    /** A key with many rows ties with many cuts, and the second column mostly decides. All rows take each step together. */
+    private void searchBySecondColumn(Keys keys, int[] tied, int ties, long[] ranges, Scratch scratch) {
+        long[] all = ((Vector.Longs) keys.get(1)).values();
         long[] seconds = ((Vector.Longs) cuts.get(1)).values();
-        long flip = ordering.isDescending(1) ? -1 : 0;
-        long value = ((Vector.Longs) keys.get(1)).values()[row];
-        int cut = fromCut;
-        for (int length = toCut - fromCut; length > 1; length -= length >>> 1) {
-            cut += (length >>> 1) & CutIndex.below(seconds[cut + (length >>> 1) - 1] ^ flip, value ^ flip);
+        long[] values = scratch.longs(ties);
+        int[] found = scratch.ints(ties);
+        int[] ends = scratch.ints(ties);
+        int longest = 0;
+        for (int i = 0; i < ties; i++) {
+            values[i] = all[tied[i]];
+            found[i] = (int) ranges[tied[i]];
+            ends[i] = endsOfEqualFirst[found[i]];
+            longest = Math.max(longest, ends[i] - found[i]);
         }
-        return seconds[cut] == value
-                ? search(keys, row, cut, toCut, 1)
-                : cut - CutIndex.below(seconds[cut] ^ flip, value ^ flip);
+        for (int step = Integer.highestOneBit(longest); step > 0; step >>>= 1) {
+            narrow(seconds, values, ends, ties, step, found);
+        }
+        for (int i = 0; i < ties; i++) {
+            boolean tiesAgain = seconds[Math.min(found[i], ends[i] - 1)] == values[i];
+            ranges[tied[i]] = tiesAgain ? search(keys, tied[i], found[i], ends[i], 1) : found[i];
+        }
+    }
+
+    private void narrow(long[] seconds, long[] values, int[] ends, int count, int step, int[] found) {
+        long flip = ordering.isDescending(1) ? -1 : 0;
+        for (int i = 0; i < count; i++) {
+            int tried = found[i] + step - 1;
+            int inside = (tried - ends[i]) >> 31;
+            found[i] += step & inside & CutIndex.below(seconds[tried & inside] ^ flip, values[i] ^ flip);
+        }
     }
 
     private boolean hasPlainNumbers(Keys keys, int column) {
