@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import reckon.columns.Concatenation.Piece;
 import reckon.columns.Vector.Bytes;
 import reckon.columns.Vector.Dictionary;
@@ -119,7 +120,7 @@ public final class Expressions {
                                 ? Masks.constant(batch.rows(), !values.isNull(0))
                                 : Masks.atNulls(values, false, Masks.constant(batch.rows(), true)));
             }
-            return choose(present, branches, pieces, batch.rows());
+            return choose(present, branches, pieces, batch);
         });
     }
 
@@ -135,7 +136,7 @@ public final class Expressions {
                         Lists.map(tests, test -> test.of(batch)),
                         branches,
                         Lists.map(branches, branch -> branch.of(batch)),
-                        batch.rows()));
+                        batch));
     }
 
     private static Optional<List<Branch>> branches(List<Expr> results, List<Column> layout) {
@@ -155,7 +156,11 @@ public final class Expressions {
     }
 
     /** Lays the branches' values end to end, and takes for each row that of the first test that holds. */
-    private static Vector choose(List<byte[]> tests, List<Branch> branches, List<Piece> pieces, int rows) {
+    private static Vector choose(List<byte[]> tests, List<Branch> branches, List<Piece> pieces, Batch batch) {
+        int rows = batch.rows();
+        if (pieces.getLast().vector() instanceof Longs) {
+            return blend(tests, branches, pieces, rows, Scratch.of(batch).longs(rows));
+        }
         int all = Vectors.arrayLength(pieces.stream().mapToLong(Piece::rows).sum());
         int start = all;
         int[] positions = new int[rows];
@@ -172,6 +177,45 @@ public final class Expressions {
                         all,
                         Vectors.gather(words.nulls(), positions, rows))
                 : Vectors.gather(values, positions, rows);
+    }
+
+    /** Numbers need no positions: each branch overwrites the later ones where its test holds. */
+    private static Longs blend(List<byte[]> tests, List<Branch> branches, List<Piece> pieces, int rows, long[] result) {
+        boolean[] nulls = null;
+        for (int i = tests.size(); i >= 0; i--) {
+            Longs own = (Longs) pieces.get(i).vector();
+            int step = branches.get(i).step();
+            byte[] holds = i == tests.size() ? Masks.constant(rows, true) : tests.get(i);
+            if (step == 0) {
+                blend(holds, own.values()[0], result, rows);
+            } else {
+                blend(holds, own.values(), result, rows);
+            }
+            nulls = nulls == null && own.nulls() != null ? new boolean[rows] : nulls;
+            if (nulls != null) {
+                blend(holds, own.nulls(), step, nulls);
+            }
+        }
+        return new Longs(result, Vectors.nullsIfAny(nulls));
+    }
+
+    private static void blend(byte[] holds, long value, long[] result, int rows) {
+        for (int row = 0; row < rows; row++) {
+            result[row] ^= (result[row] ^ value) & -holds[row];
+        }
+    }
+
+    private static void blend(byte[] holds, long[] values, long[] result, int rows) {
+        for (int row = 0; row < rows; row++) {
+            result[row] ^= (result[row] ^ values[row]) & -holds[row];
+        }
+    }
+
+    private static void blend(byte[] holds, boolean @Nullable [] own, int step, boolean[] nulls) {
+        for (int row = 0; row < nulls.length; row++) {
+            int isNull = own == null ? 0 : Vectors.bit(own[row * step]);
+            nulls[row] = ((isNull & holds[row]) | (Vectors.bit(nulls[row]) & ~holds[row])) != 0;
+        }
     }
 
     private static void point(int[] positions, byte[] holds, int start, int step) {
