@@ -7,15 +7,24 @@ final class RadixSort {
     private static final int MIN_ROWS = 128;
     private static final int MAX_DIGIT_BITS = 11;
 
+    /** So many numbers and their copies fit the processor's second cache. More are first dealt by their highest digit. */
+    private static final int MOST_CACHED_ROWS = 1 << 15;
+
+    private static final int FIRST_DIGIT_BITS = 8;
+
     private RadixSort() {}
 
-    /** The bits below {@code lowBit} must ascend already, and those above the key must be zero. */
+    /** The bits below {@code lowBit} must ascend already, and those above the key must be equal. */
     static void sort(long[] values, long[] scratch, int from, int to, int lowBit, int keyBits) {
         if (ascend(values, from, to)) {
             return;
         }
         if (to - from < MIN_ROWS) {
             Arrays.sort(values, from, to);
+            return;
+        }
+        if (to - from > MOST_CACHED_ROWS && keyBits > MAX_DIGIT_BITS) {
+            sortInParts(values, scratch, from, to, lowBit, keyBits - FIRST_DIGIT_BITS);
             return;
         }
         int widestDigit = Math.min(MAX_DIGIT_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(to - from));
@@ -32,6 +41,17 @@ final class RadixSort {
         }
         if (passes % 2 == 1) {
             System.arraycopy(scratch, from, values, from, to - from);
+        }
+    }
+
+    private static void sortInParts(long[] values, long[] scratch, int from, int to, int lowBit, int restBits) {
+        int[] ends = starts(values, from, to, lowBit + restBits, 1 << FIRST_DIGIT_BITS);
+        scatter(values, scratch, from, to, lowBit + restBits, ends);
+        int start = from;
+        for (int end : ends) {
+            sort(scratch, values, start, end, lowBit, restBits);
+            System.arraycopy(scratch, start, values, start, end - start);
+            start = end;
         }
     }
 
