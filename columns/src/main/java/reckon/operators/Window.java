@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
 import reckon.columns.BatchBuffer;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
+import reckon.columns.Scatter;
 import reckon.columns.Scratch;
 import reckon.columns.TextRefs;
 import reckon.columns.Values;
@@ -26,6 +28,10 @@ import reckon.plan.cost.Footprint;
 /** The window functions that are a {@link Ranking} or a {@link FrameFunction}. Rows come out sorted by the keys and the order. */
 public final class Window implements BlockingOperator {
     private static final int BATCH_ROWS = 16_384;
+
+    /** A column of more numbers is beyond the processor's caches, which it shares with other tasks. */
+    private static final int MOST_GATHERED_ROWS = 1 << 19;
+
     private static final long BATCH_BYTES = 2 << 20;
     private static final Set<String> BLIND_TO_PEERS = Set.of("row_number", "ntile", "lag", "lead");
 
@@ -107,12 +113,17 @@ public final class Window implements BlockingOperator {
             return Batches.stream(List.of());
         }
         var wide = new WideRows(buffer, wideColumns());
-        Sorted sorted = sort(wide);
-        boolean stays = isInPlace(sorted.order());
-        List<Batch> batches = stays ? new ArrayList<>(buffer.takeParts()) : take(sorted.order(), wide);
-        BatchStream inOrder = stays ? Batches.stream(batches) : wide.filledIn(Batches.stream(batches), sorted.order());
+        int[] order = sort(wide);
+        boolean stays = isInPlace(order);
+        List<Batch> batches = stays ? new ArrayList<>(buffer.takeParts()) : take(order, wide);
+        BatchStream inOrder = stays ? Batches.stream(batches) : wide.filledIn(Batches.stream(batches), order);
+        int keyCount = rel.keys().size();
+        boolean[] startsPartition = markChanges(batches, 0, keyCount, new boolean[order.length]);
+        boolean seesPeers = !rel.calls().stream().allMatch(call -> BLIND_TO_PEERS.contains(call.function()));
+        boolean[] startsPeers =
+                markChanges(batches, keyCount, seesPeers ? rel.orderBy().size() : 0, startsPartition.clone());
         BatchStream rows = new SortedRows(
-                        column -> whole(batches, column), sorted.startsPartition(), sorted.startsPeers())
+                        column -> whole(batches, column), startsPartition, startsPeers)
                 .withResults(rel, call -> FrameFunction.of(call, rel), inOrder);
         batches.clear();
         return rows;
@@ -128,6 +139,16 @@ public final class Window implements BlockingOperator {
     }
 
     private List<Batch> take(int[] order, WideRows wide) {
+        if (order.length <= MOST_GATHERED_ROWS || !wide.isEmpty()) {
+            return take(null, order, wide);
+        }
+        try (Scratch scratch = Scratch.open()) {
+            return take(Scatter.towards(order, BATCH_ROWS, scratch), order, wide);
+        }
+    }
+
+    /** @param order of the rows after they have been scattered, if they are */
+    private List<Batch> take(@Nullable Scatter first, int[] order, WideRows wide) {
         int batchRows =
                 wide.isEmpty() ? BATCH_ROWS : Math.clamp(BATCH_BYTES * order.length / buffer.bytes(), 1, BATCH_ROWS);
         List<int[]> parts = new ArrayList<>();
@@ -140,7 +161,7 @@ public final class Window implements BlockingOperator {
         // A column at a time: its random reads then stay within the cache, and it is let go once it is copied.
         for (int column = 0; column < rel.input().columns().size(); column++) {
             try (Scratch scratch = Scratch.open()) {
-                Vector whole = wide.has(column) ? null : buffer.column(column, scratch);
+                Vector whole = wide.has(column) ? null : first == null ? buffer.column(column, scratch) : buffer.column(column, first, scratch);
                 buffer.drop(column);
                 for (int i = 0; i < parts.size(); i++) {
                     batches.get(i)
@@ -162,40 +183,40 @@ public final class Window implements BlockingOperator {
                 .vector(0);
     }
 
-    private record Sorted(int[] order, boolean[] startsPartition, boolean[] startsPeers) {}
-
-    private Sorted sort(WideRows wide) {
+    private int[] sort(WideRows wide) {
         try (Scratch scratch = Scratch.open()) {
-            return sort(buffer.view(scratch), wide);
+            Batch all = buffer.view(scratch);
+            return wide.sort(ordering, new Keys(ordering, all), all);
         }
     }
 
-    private Sorted sort(Batch all, WideRows wide) {
-        Keys keys = new Keys(ordering, all);
-        int[] order = wide.sort(ordering, keys, all);
-        int keyCount = rel.keys().size();
-        boolean[] startsPartition = new boolean[all.rows()];
-        for (int column = 0; column < keyCount; column++) {
-            markChanges(keys.get(column), order, startsPartition);
-        }
-        boolean[] startsPeers = startsPartition.clone();
-        if (!rel.calls().stream().allMatch(call -> BLIND_TO_PEERS.contains(call.function()))) {
-            for (int column = 0; column < rel.orderBy().size(); column++) {
-                markChanges(keys.get(keyCount + column), order, startsPeers);
+    /** Marks the rows that differ from the one before in any of so many columns of the order. */
+    private boolean[] markChanges(List<Batch> sorted, int firstColumn, int columns, boolean[] changes) {
+        for (int column = firstColumn; column < firstColumn + columns; column++) {
+            Vector last = null;
+            int at = 0;
+            for (Batch batch : sorted) {
+                try (Scratch scratch = Scratch.open()) {
+                    Vector key = ordering.keyOf(scratch.view(batch), column);
+                    changes[at] |= last != null && Values.compare(last, 0, key, 0) != 0;
+                    markChanges(key, batch.rows(), changes, at);
+                    last = Vectors.gather(key, new int[] {batch.rows() - 1}, 1);
+                }
+                at += batch.rows();
             }
         }
-        return new Sorted(order, startsPartition, startsPeers);
+        return changes;
     }
 
-    private static void markChanges(Vector key, int[] order, boolean[] changes) {
+    private static void markChanges(Vector key, int rows, boolean[] changes, int at) {
         if (key instanceof Vector.Longs longs && longs.nulls() == null) {
             long[] values = longs.values();
-            for (int i = 1; i < order.length; i++) {
-                changes[i] |= values[order[i]] != values[order[i - 1]];
+            for (int i = 1; i < rows; i++) {
+                changes[at + i] |= values[i] != values[i - 1];
             }
         } else {
-            for (int i = 1; i < order.length; i++) {
-                changes[i] = changes[i] || Values.compare(key, order[i], key, order[i - 1]) != 0;
+            for (int i = 1; i < rows; i++) {
+                changes[at + i] = changes[at + i] || Values.compare(key, i, key, i - 1) != 0;
             }
         }
     }
