@@ -7,11 +7,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Objects;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.Column;
 import reckon.plan.Edge;
 import reckon.plan.Edge.Routing;
@@ -90,6 +93,29 @@ class RouterTest {
         assertThat(route(table.columns(), routing, partitions, 20_000, packed).digest())
                 .isEqualTo(digest);
         assertThat(IntStream.range(0, partitions).mapToObj(this::rows).toList()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void largePagesForManyPartitionsHoldTheSameRowsAndDigest(boolean arePacked) {
+        List<Domain> domains = List.of(Domain.spread(20_000), Domain.of(Type.DOUBLE), Domain.of(Type.VARCHAR));
+        Table table = new Table(new Random(1), domains, 80_000);
+        Routing routing = new Routing.Hash(table.columns().subList(0, 1));
+        long digest = route(table.columns(), routing, 128, 1 << 16, table.batches())
+                .digest();
+        List<List<List<Object>>> expected =
+                IntStream.range(0, 128).mapToObj(this::rows).toList();
+        List<Batch> batches = table.batches().stream()
+                .map(batch -> arePacked
+                        ? Pages.decode(List.of(Pages.encode(batch)).iterator(), new int[] {0, 1, 2, 3}, 1)
+                                .next()
+                        : batch)
+                .filter(Objects::nonNull)
+                .toList();
+        assertThat(route(table.columns(), routing, 128, 1 << 30, batches).digest())
+                .isEqualTo(digest);
+        assertThat(ports.batches(0)).singleElement().matches(page -> page.rows() > 512);
+        assertThat(IntStream.range(0, 128).mapToObj(this::rows).toList()).isEqualTo(expected);
     }
 
     @Test
