@@ -45,13 +45,13 @@ public final class Scatter {
      * @param order for each place, its row; afterwards, where that row has been put
      */
     public static Scatter towards(int[] order, int partRows, Scratch scratch) {
-            int[] parts = new int[order.length];
-            for (int from = 0, part = 0; from < order.length; from += partRows, part++) {
-                mark(order, from, Math.min(order.length, from + partRows), part, parts);
-            }
-            var scatter = new Scatter(List.of(parts), order.length, Math.ceilDiv(order.length, partRows), scratch);
-            Vectors.gather(scatter.destinations, order, order.length, order);
-            return scatter;
+        int[] parts = new int[order.length];
+        for (int from = 0, part = 0; from < order.length; from += partRows, part++) {
+            mark(order, from, Math.min(order.length, from + partRows), part, parts);
+        }
+        var scatter = new Scatter(List.of(parts), order.length, Math.ceilDiv(order.length, partRows), scratch);
+        Vectors.gather(scatter.destinations, order, order.length, order);
+        return scatter;
     }
 
     private static void mark(int[] rows, int from, int to, int part, int[] parts) {

@@ -122,8 +122,7 @@ public final class Window implements BlockingOperator {
         boolean seesPeers = !rel.calls().stream().allMatch(call -> BLIND_TO_PEERS.contains(call.function()));
         boolean[] startsPeers =
                 markChanges(batches, keyCount, seesPeers ? rel.orderBy().size() : 0, startsPartition.clone());
-        BatchStream rows = new SortedRows(
-                        column -> whole(batches, column), startsPartition, startsPeers)
+        BatchStream rows = new SortedRows(column -> whole(batches, column), startsPartition, startsPeers)
                 .withResults(rel, call -> FrameFunction.of(call, rel), inOrder);
         batches.clear();
         return rows;
@@ -161,7 +160,9 @@ public final class Window implements BlockingOperator {
         // A column at a time: its random reads then stay within the cache, and it is let go once it is copied.
         for (int column = 0; column < rel.input().columns().size(); column++) {
             try (Scratch scratch = Scratch.open()) {
-                Vector whole = wide.has(column) ? null : first == null ? buffer.column(column, scratch) : buffer.column(column, first, scratch);
+                Vector whole = wide.has(column)
+                        ? null
+                        : first == null ? buffer.column(column, scratch) : buffer.column(column, first, scratch);
                 buffer.drop(column);
                 for (int i = 0; i < parts.size(); i++) {
                     batches.get(i)

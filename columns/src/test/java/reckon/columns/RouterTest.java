@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Random;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -101,8 +100,8 @@ class RouterTest {
         List<Domain> domains = List.of(Domain.spread(20_000), Domain.of(Type.DOUBLE), Domain.of(Type.VARCHAR));
         Table table = new Table(new Random(1), domains, 80_000);
         Routing routing = new Routing.Hash(table.columns().subList(0, 1));
-        long digest = route(table.columns(), routing, 128, 1 << 16, table.batches())
-                .digest();
+        long digest =
+                route(table.columns(), routing, 128, 1 << 16, table.batches()).digest();
         List<List<List<Object>>> expected =
                 IntStream.range(0, 128).mapToObj(this::rows).toList();
         List<Batch> batches = table.batches().stream()

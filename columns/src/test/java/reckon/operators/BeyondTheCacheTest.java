@@ -72,8 +72,8 @@ class BeyondTheCacheTest {
         BatchStream packed = Pages.decode(
                 IntStream.range(0, rows.size() / 3000)
                         .mapToObj(page -> rows.subList(3000 * page, 3000 * (page + 1)))
-                        .map(page -> Pages.encode(Rows.batch(
-                                types, page.stream().map(Row::values).toList(), random)))
+                        .map(page -> Pages.encode(
+                                Rows.batch(types, page.stream().map(Row::values).toList(), random)))
                         .iterator(),
                 new int[] {0, 1, 2, 3, 4},
                 4096);

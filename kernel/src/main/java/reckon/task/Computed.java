@@ -2,10 +2,9 @@ package reckon.task;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import reckon.input.Parallel;
-import reckon.plan.Lists;
 import reckon.plan.Partitioning;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport;
@@ -39,12 +38,22 @@ public record Computed(TaskReport report, List<Written> files) implements AutoCl
      * Syncs or uploads the files, and returns the whole report. It blocks, and any thread may call it.
      *
      * @param mayRepeat whether the store has room for a second copy of an upload that is late
+     * @param streams of the worker. Each of a few files takes one, so a stage's last tasks use those that others have left.
      */
-    public TaskReport store(BooleanSupplier mayRepeat) {
+    public TaskReport store(BooleanSupplier mayRepeat, Semaphore streams) {
         try (this) {
-            int atOnce = Math.min(MOST_AT_ONCE, Math.ceilDiv(files.size(), FILES_IN_TURN));
-            Function<Written, TaskReport.OutputFile> store = written -> written.store(mayRepeat);
-            return report.withFiles(atOnce > 1 ? Parallel.map(files, atOnce, store) : Lists.map(files, store));
+            if (files.size() > FILES_IN_TURN) {
+                int atOnce = Math.min(MOST_AT_ONCE, Math.ceilDiv(files.size(), FILES_IN_TURN));
+                return report.withFiles(Parallel.map(files, atOnce, written -> written.store(mayRepeat)));
+            }
+            return report.withFiles(Parallel.map(files, FileParts.MOST_FILES, written -> {
+                streams.acquireUninterruptibly();
+                try {
+                    return written.store(mayRepeat);
+                } finally {
+                    streams.release();
+                }
+            }));
         }
     }
 
@@ -56,7 +65,7 @@ public record Computed(TaskReport report, List<Written> files) implements AutoCl
     }
 
     public TaskReport store() {
-        return store(() -> false);
+        return store(() -> false, new Semaphore(1));
     }
 
     /** Deletes the files that were not stored. */

@@ -12,7 +12,7 @@ import reckon.output.ParquetWriter;
 /** A task's rows of one table, which it deals into a few files. None of several is tiny. */
 final class FileParts implements BatchStream {
     /** The last takes all that is left. */
-    private static final int MOST_FILES = 4;
+    static final int MOST_FILES = 4;
 
     /** A rest of less than such a part of a file's rows goes into that file. */
     private static final int LEAST_REST = 3;

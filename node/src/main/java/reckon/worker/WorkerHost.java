@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -86,6 +87,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private final ExecutorService earlyThreads = Executors.newCachedThreadPool(factory("task-early"));
 
     private final ThreadPoolExecutor uploads;
+    private final Semaphore uploadStreams;
     private final ExecutorService smallUploads = threads("small-upload", 1);
     private final ExecutorService checkpoints = threads("checkpoint", 2);
     private final ExecutorService foldThreads;
@@ -125,6 +127,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
         foldThreads = threads("fold", settings.slots());
         // A store that gets all files at once stalls on some, and ends later.
         uploads = threads("upload", settings.slots());
+        uploadStreams = new Semaphore(settings.slots(), true);
         store = new PageStore(room.memoryBytes(), new SpillFiles(room.folder(), settings.blockDiskBytes(), chores));
         plans = new RunPlans(Runtime.getRuntime().maxMemory() / PLANS_SHARE, room.folder(), chores);
         shelved = new ShelvedBlocks(store, room.folder());
@@ -375,7 +378,8 @@ final class WorkerHost implements WorkerEffects, Receiver {
             onCore(now -> core.computed(job, computed.report(), millis, now));
             boolean passes =
                     uploads.getActiveCount() == uploads.getCorePoolSize() && computed.bytes() < SMALL_UPLOAD_BYTES;
-            (passes ? smallUploads : uploads).execute(() -> attempt(job, () -> store(job, computed, millis)));
+            Semaphore streams = passes ? new Semaphore(1) : uploadStreams;
+            (passes ? smallUploads : uploads).execute(() -> attempt(job, () -> store(job, computed, streams, millis)));
         }
     }
 
@@ -421,14 +425,14 @@ final class WorkerHost implements WorkerEffects, Receiver {
         onCore(now -> core.folded(step, outcome, millis, now));
     }
 
-    private void store(Job job, Computed computed, long millis) {
+    private void store(Job job, Computed computed, Semaphore streams, long millis) {
         if (job.isCancelled()) {
             computed.close();
             throw new ReckonException(Kind.TRANSIENT, "The attempt was cancelled");
         }
         try {
             long startNanos = System.nanoTime();
-            TaskReport report = computed.store(job::takeLeaveToRepeat);
+            TaskReport report = computed.store(job::takeLeaveToRepeat, streams);
             gauges.stored(
                     report.files().stream()
                             .mapToLong(TaskReport.OutputFile::bytes)
