@@ -60,6 +60,7 @@ final class StepRunner {
     }
 
     private Computed runSteps() {
+        task.fetchAhead();
         for (Stage.Step step : task.attempt().stage().steps()) {
             if (!task.steps().isInlined(step)) {
                 try {

@@ -2,6 +2,7 @@ package reckon.task;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ final class Task implements AutoCloseable {
     private final Steps steps;
     private final List<TaskScan> scans = new ArrayList<>();
     private final List<Numbering> numberings = new ArrayList<>();
+    private final Map<Integer, ReferredRows> fetchedAhead = new HashMap<>();
     private @Nullable Slot slot;
     private @Nullable ReferredSplits referred;
     private final Loan loan = new Loan();
@@ -150,11 +152,20 @@ final class Task implements AutoCloseable {
 
     /** The rows of some pages of an edge, and then those that they refer to. */
     BatchStream rowsOf(int edge, Iterator<byte[]> pages, int[] positions) {
-        var more = new ReferredRows(
-                this::shelf,
-                positions,
-                attempt.plan().edges().get(edge).columns().size());
-        return Streams.followedBy(Folded.rowsOf(more.apartFrom(pages), positions), more);
+        ReferredRows more =
+                Objects.requireNonNullElseGet(fetchedAhead.remove(edge), () -> new ReferredRows(this::shelf));
+        return Streams.followedBy(
+                Folded.rowsOf(more.apartFrom(pages), positions),
+                more.rows(positions, attempt.plan().edges().get(edge).columns().size()));
+    }
+
+    /** Asks for the regrouped rows that its blocks refer to. That needs no slot. */
+    void fetchAhead() {
+        for (int edge : attempt.plan().referringEdgesOf(attempt.stage())) {
+            var rows = new ReferredRows(this::shelf);
+            rows.fetchAhead(attempt.ports().preview(edge));
+            fetchedAhead.put(edge, rows);
+        }
     }
 
     void add(TaskScan scan) {

@@ -38,6 +38,11 @@ record JobPorts(Job job, PageStore store, Turn turn, Map<Integer, String> groups
     }
 
     @Override
+    public Iterator<byte[]> preview(int edge) {
+        return store.unpacked(job.pages(edge));
+    }
+
+    @Override
     public Map<Integer, Ahead> folded() {
         if (isEarly() || !turn.comes()) {
             return Map.of();

@@ -76,6 +76,14 @@ public record ShelfHints(List<Lot> lots, String files, SortedMap<Integer, List<I
         return lot;
     }
 
+    /** Whether most of the stored rows lie in slices too, so that a scan may only have to refer to them. */
+    public boolean isMostlyRegrouped() {
+        long more = lots.stream()
+                .mapToLong(lot -> lot.regrouped.isEmpty() ? -lot.bytes : lot.bytes)
+                .sum();
+        return more > 0;
+    }
+
     public List<String> regroupedOf(int file) {
         return (file + 1) * DIGITS > files.length()
                 ? List.of()

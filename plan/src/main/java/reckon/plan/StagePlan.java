@@ -54,6 +54,18 @@ public record StagePlan(
                 .anyMatch(item -> item.choice() && item.stage() == stage);
     }
 
+    /** The edges on which a stage is likely to get references to regrouped rows, which its tasks then fetch. */
+    public List<Integer> referringEdgesOf(Stage stage) {
+        return Lists.filter(stage.receives(), id -> {
+            Edge edge = edges.get(id);
+            return edge.routing() instanceof Edge.Routing.Hash
+                    && edge.partitions() > 1
+                    && stages.get(edge.producer()).source().stream()
+                            .mapToObj(source -> sources.get(source).hints())
+                            .anyMatch(hints -> hints != null && hints.isMostlyRegrouped());
+        });
+    }
+
     public boolean drawsNumbers() {
         return stages.stream()
                 .flatMap(stage -> stage.steps().stream())

@@ -17,6 +17,11 @@ public interface TaskPorts {
         return receive(edge);
     }
 
+    /** The same pages, which a task that has begun early may look at before its turn. */
+    default Iterator<byte[]> preview(int edge) {
+        return receive(edge);
+    }
+
     /** @param rest by edge, the pages that are not in the state */
     record Ahead(Fold.State state, IntFunction<Iterator<byte[]>> rest) {}
 

@@ -18,15 +18,20 @@ final class InputFiles {
     private final Stage stage;
     private final Optional<Source> source;
     private final List<PinnedFile> files;
+    private final boolean getsReferences;
 
     InputFiles(StagePlan plan, Stage stage) {
         this.stage = stage;
         this.source = stage.source().stream().mapToObj(plan.sources()::get).findFirst();
         this.files = source.map(Source::files).orElse(List.of());
+        this.getsReferences = !plan.referringEdgesOf(stage).isEmpty();
     }
 
-    /** Judged by the first, since it decides only when they are asked for. */
+    /** Judged by the first, since it decides only when they are asked for. Regrouped rows count too. */
     boolean areInBucket(RunSettings settings) {
+        if (getsReferences && settings.refers() && settings.warehouse().startsWith("s3://")) {
+            return true;
+        }
         Mounts mounts = Mounts.of(settings.input());
         return source.stream()
                 .flatMap(read -> read.spec().published()

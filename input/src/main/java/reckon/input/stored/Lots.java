@@ -21,7 +21,7 @@ public final class Lots {
     /** A slot takes about 20 s for so many. */
     private static final long MOST_BYTES = 1 << 30;
 
-    private static final int USUAL_COUNT = 64;
+    private static final int USUAL_COUNT = 48;
     private static final int OUTGROWN = 4;
 
     private final StoredFiles stored;

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -31,12 +32,10 @@ import reckon.work.Shelf;
  * The rows that the {@link Reference}s in a task's blocks stand for. It cannot do without them as a scan can, so a miss fails
  * it, and the run starts again without references.
  */
-public final class ReferredRows implements BatchStream {
+public final class ReferredRows {
     private static final int BATCH_ROWS = 1 << 14;
 
     private final Supplier<Shelf> shelf;
-    private final int[] positions;
-    private final int columns;
 
     /** Those to one run of slices are joined, unless they mean the same rows twice. */
     private final Map<Reference.Slices, List<Reference>> joined = new LinkedHashMap<>();
@@ -47,14 +46,14 @@ public final class ReferredRows implements BatchStream {
     private long owedRows;
     private volatile @Nullable Exception trouble;
 
-    /**
-     * @param positions of the wanted columns among the edge's
-     * @param columns how many the edge has
-     */
-    public ReferredRows(Supplier<Shelf> shelf, int[] positions, int columns) {
+    public ReferredRows(Supplier<Shelf> shelf) {
         this.shelf = shelf;
-        this.positions = positions;
-        this.columns = columns;
+    }
+
+    /** Asks for the rows now, given all pages of the edge. */
+    public void fetchAhead(Iterator<byte[]> pages) {
+        apartFrom(pages).forEachRemaining(_ -> {});
+        var _ = fetching();
     }
 
     /** The pages with rows. It keeps the others, and so all must have been taken before its first batch. */
@@ -62,7 +61,7 @@ public final class ReferredRows implements BatchStream {
         return StreamSupport.stream(Spliterators.spliteratorUnknownSize(pages, 0), false)
                 .filter(page -> {
                     Optional<byte[]> note = Pages.noteOf(page);
-                    note.map(Reference::of).ifPresent(this::add);
+                    note.filter(_ -> fetched == null).map(Reference::of).ifPresent(this::add);
                     return note.isEmpty();
                 })
                 .iterator();
@@ -79,19 +78,30 @@ public final class ReferredRows implements BatchStream {
         }
     }
 
-    @Override
-    public @Nullable Batch next() {
+    private Iterator<Optional<byte[]>> fetching() {
         if (fetched == null) {
-            if (joined.isEmpty()) {
-                return null;
-            }
             joined.values().forEach(left::addAll);
             owedRows = left.stream().mapToLong(Reference::rows).sum();
-            fetched = fetch(shelf.get());
+            fetched = left.isEmpty() ? Collections.emptyIterator() : fetch(shelf.get());
         }
+        return fetched;
+    }
+
+    /**
+     * For one reader.
+     *
+     * @param positions of the wanted columns among the edge's
+     * @param columns how many the edge has
+     */
+    public BatchStream rows(int[] positions, int columns) {
+        return () -> next(positions, columns);
+    }
+
+    private @Nullable Batch next(int[] positions, int columns) {
+        Iterator<Optional<byte[]>> entries = fetching();
         Batch batch = current.next();
         while (batch == null && !left.isEmpty()) {
-            current = rowsOf(left.removeFirst(), fetched);
+            current = rowsOf(left.removeFirst(), entries, positions, columns);
             batch = current.next();
         }
         if (batch == null && owedRows != 0) {
@@ -120,7 +130,7 @@ public final class ReferredRows implements BatchStream {
                 .read(left.getFirst().slices().group(), entries);
     }
 
-    private BatchStream rowsOf(Reference reference, Iterator<Optional<byte[]>> entries) {
+    private BatchStream rowsOf(Reference reference, Iterator<Optional<byte[]>> entries, int[] positions, int columns) {
         Reference.Slices slices = reference.slices();
         Iterator<byte[]> pages = slices.extents().stream()
                 .flatMap(_ -> Parts.of(entries.next().orElseThrow(() -> gone(slices))).stream())
@@ -142,16 +152,16 @@ public final class ReferredRows implements BatchStream {
         };
     }
 
-    private Batch only(BitSet members, Batch numbered) {
-        long[] numbers = ((Vector.Longs) numbered.vector(positions.length)).values();
+    private static Batch only(BitSet members, Batch numbered) {
+        int last = numbered.vectors().size() - 1;
+        long[] numbers = ((Vector.Longs) numbered.vector(last)).values();
         int[] rows = new int[numbered.rows()];
         int count = 0;
         for (int row = 0; row < rows.length; row++) {
             rows[count] = row;
             count += members.get((int) numbers[row]) ? 1 : 0;
         }
-        return Deferred.select(
-                Batches.pick(numbered, IntStream.range(0, positions.length).toArray()), rows, count);
+        return Deferred.select(Batches.pick(numbered, IntStream.range(0, last).toArray()), rows, count);
     }
 
     private ReckonException gone(Reference.Slices slices) {

@@ -2,7 +2,6 @@ package reckon.planner.estimate;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import reckon.plan.ShelfHints;
 import reckon.plan.Source;
 
@@ -34,17 +33,9 @@ public final class StoredShare {
         return whole.isEmpty();
     }
 
-    /** Whether most of the source's rows lie in slices, so that a scan may only have to refer to them. */
+    /** Whether a scan may only have to refer to most of its rows. */
     public boolean isMostlyRegrouped() {
-        long bytes = IntStream.range(0, inputBytesOfLots.length)
-                .filter(lot -> !hints.lots().get(lot).regrouped().isEmpty())
-                .mapToLong(lot -> inputBytesOfLots[lot])
-                .sum();
-        return bytes > 0
-                && 2 * bytes
-                        >= source.files().stream()
-                                .mapToLong(Source.PinnedFile::bytes)
-                                .sum();
+        return hints.isMostlyRegrouped() && 2 * inputRows >= sourceRows;
     }
 
     public boolean has(int file) {
