@@ -89,7 +89,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private final ThreadPoolExecutor uploads;
     private final Semaphore uploadStreams;
     private final ExecutorService smallUploads = threads("small-upload", 1);
-    private final ExecutorService checkpoints = threads("checkpoint", 2);
+    private final ExecutorService checkpoints = threads("checkpoint", Checkpoint.MOST_AT_ONCE);
     private final ExecutorService foldThreads;
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final CompletableFuture<Boolean> drained = new CompletableFuture<>();

@@ -10,6 +10,9 @@ import reckon.protocol.Result;
 
 /** Finished tasks of one stage on their way to the store. It holds their pages until it is handed back, whatever becomes of the run. */
 public final class Checkpoint {
+    /** Of one worker. */
+    public static final int MOST_AT_ONCE = 4;
+
     /** @param result {@link NamedStage#withoutIds without ids} */
     public record Task(Result result, List<Part> parts) {}
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import reckon.exchange.Checkpoint;
 import reckon.plan.Lists;
 import reckon.protocol.NamedStage;
 import reckon.protocol.Order;
@@ -35,14 +36,18 @@ final class Checkpoints {
     /** What a run that has ended may still ask of each worker. */
     private static final long LAST_UPLOADS_MILLIS = 10_000;
 
+    /** An upload of the {@link SafetyNet} ends with the task that passes this, so that it is soon out of the way. */
+    private static final long NET_UPLOAD_BYTES = 48 << 20;
+
     private record Upload(List<Task> tasks, long sinceMillis) {}
 
     private final Run run;
     private final StoredWork work;
+    private final SafetyNet net;
     private final Pace pace = new Pace(TASKS_A_MILLISECOND);
     private final int things;
     private final long begunMillis;
-    private final Map<Member, Upload> uploads = new LinkedHashMap<>();
+    private final Map<Member, List<Upload>> uploads = new LinkedHashMap<>();
     private final Map<Member, Long> restsUntilMillis = new HashMap<>();
     private final Set<StageState> noted = new LinkedHashSet<>();
     private long nextResultsMillis;
@@ -51,6 +56,7 @@ final class Checkpoints {
     Checkpoints(Run run, StoredWork work) {
         this.run = run;
         this.work = work;
+        net = new SafetyNet(run);
         // A cut looks at each task, and quickly at each pair of stages.
         things = TURN_MILLIS * TASKS_A_MILLISECOND
                 + run.stages.stream()
@@ -75,21 +81,19 @@ final class Checkpoints {
         }
         List.copyOf(uploads.keySet()).stream()
                 .filter(member ->
-                        run.now - Objects.requireNonNull(uploads.get(member)).sinceMillis() > ANSWER_MILLIS)
+                        uploadsOf(member).stream().anyMatch(upload -> run.now - upload.sinceMillis() > ANSWER_MILLIS))
                 .forEach(this::forget);
-        var cut = new Cut(run, Occasion.RUNNING);
+        net.update();
+        var cut = new Cut(run, Occasion.RUNNING, net);
         List<StageState> chosen = cut.stages();
         for (StageState stage : chosen) {
-            // One task that is missing would need all of the stage's input.
-            boolean isLastCall = stage.isComplete();
             unstored(stage).forEach((member, held) -> {
-                if (!uploads.containsKey(member)
-                        && run.now >= restsUntilMillis.getOrDefault(member, Long.MIN_VALUE)
-                        && (isLastCall
-                                || CheckpointPrice.isWorthARequest(
-                                        cut.behindMillis(stage, held.size()), Occasion.RUNNING))) {
-                    uploads.put(member, new Upload(held, run.now));
-                    ask(member, held);
+                if (run.now >= restsUntilMillis.getOrDefault(member, Long.MIN_VALUE)) {
+                    if (cut.isCheap(stage)) {
+                        storeAtOnce(member, held, cut);
+                    } else {
+                        storeBesideTheRun(member, held);
+                    }
                 }
             });
         }
@@ -97,6 +101,42 @@ final class Checkpoints {
             nextResultsMillis = run.now + PAUSE_MILLIS;
             keepResults(cut, chosen);
         }
+    }
+
+    private void storeAtOnce(Member member, List<Task> held, Cut cut) {
+        StageState stage = held.getFirst().stage;
+        // One task that is missing would need all of the stage's input.
+        boolean isLastCall = stage.isComplete();
+        if (uploadsOf(member).size() < streamsOf(member)
+                && (isLastCall
+                        || CheckpointPrice.isWorthARequest(cut.behindMillis(stage, held.size()), Occasion.RUNNING))) {
+            begin(member, held, PAUSE_MILLIS);
+        }
+    }
+
+    /** One connection would not carry a large stage in time. But the run's own files need the link more. */
+    private void storeBesideTheRun(Member member, List<Task> held) {
+        if (uploadsOf(member).size() < streamsOf(member) && member.storing == 0 && held.getFirst().stage.isComplete()) {
+            int count = 0;
+            for (long bytes = 0; count < held.size() && bytes < NET_UPLOAD_BYTES; count++) {
+                bytes += Adoption.bytesOf(Digests.resultOf(held.get(count)));
+            }
+            begin(member, held.subList(0, count), PAUSE_MILLIS / streamsOf(member));
+        }
+    }
+
+    private static int streamsOf(Member member) {
+        return Math.clamp(member.info.slots() / 2, 1, Checkpoint.MOST_AT_ONCE);
+    }
+
+    private List<Upload> uploadsOf(Member member) {
+        return uploads.getOrDefault(member, List.of());
+    }
+
+    private void begin(Member member, List<Task> tasks, long pauseMillis) {
+        uploads.computeIfAbsent(member, _ -> new ArrayList<>()).add(new Upload(tasks, run.now));
+        restsUntilMillis.put(member, run.now + pauseMillis);
+        ask(member, tasks);
     }
 
     private boolean hasNames() {
@@ -108,7 +148,7 @@ final class Checkpoints {
         if (!hasNames() || run.tallies.total().taskMillis() < CheckpointPrice.LEAST_RUN_MILLIS) {
             return;
         }
-        var cut = new Cut(run, Occasion.ENDING);
+        var cut = new Cut(run, Occasion.ENDING, net);
         List<StageState> chosen = cut.stages();
         Map<Member, Double> spentMillis = new HashMap<>();
         for (StageState stage : chosen) {
@@ -173,7 +213,6 @@ final class Checkpoints {
     }
 
     void stored(Member member, Report.Stored report) {
-        Upload upload = uploads.get(member);
         StageState stage = run.stages.get(report.stage().id());
         String place = report.place();
         if (place != null) {
@@ -185,20 +224,29 @@ final class Checkpoints {
                 stage.tasks.get(index).stored = new Order.Restore(report.stage(), place);
             }
         }
-        if (upload != null && upload.tasks().getFirst().stage.equals(stage)) {
-            boolean hasFailed = place == null && report.tasks().length > 0;
-            upload.tasks().forEach(task -> task.lacksBlocks = !hasFailed && task.stored == null);
-            restsUntilMillis.put(
-                    member, hasFailed ? run.now + PAUSE_AFTER_FAILURE_MILLIS : upload.sinceMillis() + PAUSE_MILLIS);
-            forget(member);
+        // A worker that has none of the tasks says so at once.
+        uploadsOf(member).reversed().stream()
+                .filter(upload -> upload.tasks().stream()
+                        .anyMatch(task -> task.stage.equals(stage)
+                                && (report.tasks().length == 0 || task.index == report.tasks()[0])))
+                .findFirst()
+                .ifPresent(upload -> ended(member, upload, place == null && report.tasks().length > 0));
+    }
+
+    private void ended(Member member, Upload upload, boolean hasFailed) {
+        uploadsOf(member).remove(upload);
+        for (Task task : upload.tasks()) {
+            task.isUploading = false;
+            task.lacksBlocks = !hasFailed && task.stored == null;
+        }
+        if (hasFailed) {
+            restsUntilMillis.put(member, run.now + PAUSE_AFTER_FAILURE_MILLIS);
         }
     }
 
     /** No answer is to be expected from the worker. */
     void forget(Member member) {
-        Upload upload = uploads.remove(member);
-        if (upload != null) {
-            upload.tasks().forEach(task -> task.isUploading = false);
-        }
+        uploadsOf(member).forEach(upload -> upload.tasks().forEach(task -> task.isUploading = false));
+        uploads.remove(member);
     }
 }

@@ -22,13 +22,15 @@ final class Cut {
 
     private final Run run;
     private final boolean[] isWorthIt;
+    private final boolean[] isCheap;
     private final double[] behindMillis;
 
     /** It takes time in proportion to the tasks. */
-    Cut(Run run, Occasion occasion) {
+    Cut(Run run, Occasion occasion, SafetyNet net) {
         this.run = run;
         int count = run.stages.size();
         isWorthIt = new boolean[count];
+        isCheap = new boolean[count];
         behindMillis = new double[count];
         double slots = run.members.alive().stream()
                 .mapToInt(member -> member.info.slots())
@@ -47,9 +49,9 @@ final class Cut {
             double beforeMillis =
                     before.stream().mapToDouble(id -> againMillis[id]).sum();
             behindMillis[stage.id] = ownMillis + beforeMillis * stage.finished / Math.max(1, stage.tasks.size());
-            isWorthIt[stage.id] = mayBeStored(stage)
-                    && CheckpointPrice.isWorthARequest(behindMillis[stage.id], occasion)
+            isCheap[stage.id] = CheckpointPrice.isWorthARequest(behindMillis[stage.id], occasion)
                     && run.checkpointPrice.isWorthItsBytes(behindMillis[stage.id], bytes, slots, occasion);
+            isWorthIt[stage.id] = (isCheap[stage.id] || net.has(stage)) && mayBeStored(stage);
             boolean isStored = stage.tasks.stream().allMatch(task -> task.stored != null)
                     || (isWorthIt[stage.id] && occasion == Occasion.RUNNING);
             againMillis[stage.id] = isStored ? run.checkpointPrice.transferMillis(bytes) : ownMillis;
@@ -99,6 +101,11 @@ final class Cut {
             wouldCompute[stage.id] = stage.named == null || !stage.isComplete() || (isOfUse && !isCovered);
         }
         return chosen;
+    }
+
+    /** False for a stage that is stored only as a {@link SafetyNet}. */
+    boolean isCheap(StageState stage) {
+        return isCheap[stage.id];
     }
 
     /** What storing so many of the stage's finished tasks would spare. */

@@ -26,9 +26,17 @@ public final class CheckpointPrice {
     /** The time of a smaller upload says little of the store's speed. */
     private static final long TELLING_BYTES = 4 << 20;
 
-    /* One connection to an object store, with the weight of one large upload. */
-    private double uploadedBytes = 16e6;
+    /** Of one connection to an object store. */
+    private static final double USUAL_BYTES_A_MILLISECOND = 80_000;
+
+    /** Less is done again in the time that new workers take to start. */
+    private static final double LEAST_PLANNED_MILLIS = 30_000;
+
+    private static final double LEAST_PLANNED_MILLIS_A_SLOT = 2_000;
+
+    /* The usual speed, with the weight of one large upload. */
     private double uploadMillis = 200;
+    private double uploadedBytes = uploadMillis * USUAL_BYTES_A_MILLISECOND;
 
     public void uploaded(long bytes, long millis) {
         if (bytes >= TELLING_BYTES) {
@@ -49,6 +57,17 @@ public final class CheckpointPrice {
     /** @param slots of a worker. They share its link, and an upload is taken to hold up half of them. */
     public boolean isWorthItsBytes(double workMillis, long bytes, double slots, Occasion occasion) {
         return workMillis >= occasion.leastRatio * transferMillis(bytes) * Math.max(1, slots / 2);
+    }
+
+    /**
+     * For a run that plans for the loss of all its workers. The work is then taken to be lost, so it need only outweigh one upload
+     * and one download. It must also be most of the work so far, which leaves a run one such checkpoint each time that its work doubles.
+     * The speed is not the learnt one, since these uploads get only what the run leaves.
+     */
+    public static boolean isWorthAPlannedLoss(double workMillis, double allMillis, double bytes, int slots) {
+        return workMillis >= Math.max(LEAST_PLANNED_MILLIS, LEAST_PLANNED_MILLIS_A_SLOT * slots)
+                && 2 * workMillis >= allMillis
+                && workMillis >= 2 * bytes / USUAL_BYTES_A_MILLISECOND;
     }
 
     public static boolean isWorthARequest(double workMillis, Occasion occasion) {
