@@ -116,7 +116,7 @@ final class Checkpoints {
 
     /** One connection would not carry a large stage in time. But the run's own files need the link more. */
     private void storeBesideTheRun(Member member, List<Task> held) {
-        if (uploadsOf(member).size() < streamsOf(member) && member.storing == 0 && held.getFirst().stage.isComplete()) {
+        if (uploadsOf(member).size() < streamsOf(member) && member.storing == 0) {
             int count = 0;
             for (long bytes = 0; count < held.size() && bytes < NET_UPLOAD_BYTES; count++) {
                 bytes += Adoption.bytesOf(Digests.resultOf(held.get(count)));
