@@ -114,9 +114,14 @@ final class Checkpoints {
         }
     }
 
-    /** One connection would not carry a large stage in time. But the run's own files need the link more. */
+    /**
+     * One connection would not carry a large stage in time. But the run's own files need the link more, and after its last task
+     * little is left to lose.
+     */
     private void storeBesideTheRun(Member member, List<Task> held) {
-        if (uploadsOf(member).size() < streamsOf(member) && member.storing == 0) {
+        if (uploadsOf(member).size() < streamsOf(member)
+                && member.storing == 0
+                && !run.stages.stream().allMatch(StageState::isComplete)) {
             int count = 0;
             for (long bytes = 0; count < held.size() && bytes < NET_UPLOAD_BYTES; count++) {
                 bytes += Adoption.bytesOf(Digests.resultOf(held.get(count)));

@@ -51,7 +51,10 @@ final class SafetyNet {
             behind.set(stage.id);
             stage.shape.inputs().forEach(edge -> behind.or(exposed[run.producerOf(edge).id]));
             // A scan's stored rows are its checkpoint.
-            if (stage.named != null && stage.stage.source().isEmpty() && whole <= TASKS_A_SAMPLE && stage.finished > 0) {
+            if (stage.named != null
+                    && stage.stage.source().isEmpty()
+                    && whole <= TASKS_A_SAMPLE
+                    && stage.finished > 0) {
                 long bytes = stage.shape.outputs().stream()
                         .mapToLong(edge -> run.edgeBytes[edge])
                         .sum();
@@ -79,7 +82,8 @@ final class SafetyNet {
                 ShelfHints hints = source.hints() == null ? ShelfHints.NONE : source.hints();
                 List<Source.PinnedFile> files = source.files();
                 for (int file = 0; file < files.size(); file++) {
-                    balance += (hints.bundlesOf(file).isEmpty() ? -1 : 1) * files.get(file).bytes();
+                    balance += (hints.bundlesOf(file).isEmpty() ? -1 : 1)
+                            * files.get(file).bytes();
                 }
             }
             isPrepared = balance > 0;

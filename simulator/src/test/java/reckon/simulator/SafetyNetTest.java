@@ -50,8 +50,10 @@ class SafetyNetTest {
 
     @Test
     void norIsOutputStoredThatIsQuickerMadeAgain() {
-        assertThat(close(true, 1, 10 * DEDUP_BYTES).run().simulation.shelf.storedBytes)
-                .isZero();
+        Scenario night = close(true, 1, 10 * DEDUP_BYTES);
+        night.share(1).forEach(machine -> machine.disk.bytesPerSecond = 1e12);
+
+        assertThat(night.run().simulation.shelf.storedBytes).isZero();
     }
 
     @Test
