@@ -36,7 +36,8 @@ public interface Shelf {
         String place = Warehouse.shelfOf(warehouse);
         return new BundleShelf(
                 S3Address.matches(place)
-                        ? new S3Objects(S3Store.shared(), S3Address.parse(place))
+                        ? new StripedObjects(
+                                new S3Objects(S3Store.shared(), S3Address.parse(place)), StripedObjects.USUAL_BYTES)
                         : new FolderObjects(Path.of(place)),
                 scope);
     }
