@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import reckon.acceptance.known.ExpectedToFail;
 import reckon.plan.Source;
 
-/** A known issue. The work is counted in the bytes that it allocates, which a busy machine does not change. */
+/** The work is counted in the bytes that it allocates, which a busy machine does not change. */
 class LongNamesTest {
     @Test
     void namesWithAUuidCostLittleMoreThanOthersOfTheirLength() {
@@ -22,9 +22,7 @@ class LongNamesTest {
                 bytesFor(file -> UUID.nameUUIDFromBytes(Integer.toString(file).getBytes(StandardCharsets.UTF_8))
                         .toString());
 
-        ExpectedToFail.because(
-                "each name is joined again without every run of its words",
-                () -> assertThat(random).isLessThan(5 * regular));
+        assertThat(random).isLessThan(5 * regular);
     }
 
     private static long bytesFor(IntFunction<String> idOf) {

@@ -1,5 +1,6 @@
 package reckon.input.delivery;
 
+import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -30,13 +31,12 @@ final class CopyNames {
     /** The same for those that also begin alike. The comparisons grow with the square, so more are refused. */
     private static final int MOST_ALIKE = 256;
 
+    private static final int BITS_A_FILE = 64;
+    private static final long[] NONE = {};
+
     record Pair(PinnedFile original, PinnedFile copy) {}
 
-    private enum Symbol {
-        LETTER,
-        DIGIT,
-        OTHER
-    }
+    private record Named(PinnedFile file, Words words) {}
 
     private CopyNames() {}
 
@@ -49,37 +49,63 @@ final class CopyNames {
             List<PinnedFile> files,
             Function<PinnedFile, String> pathOf,
             Function<List<PinnedFile>, List<List<PinnedFile>>> split) {
-        Map<String, List<PinnedFile>> byWords = HashMap.newHashMap(files.size());
-        Map<String, List<PinnedFile>> byUnmarkedWords = LinkedHashMap.newLinkedHashMap(files.size());
-        BitSet lengths = new BitSet();
-        for (PinnedFile file : files) {
-            List<String> words = wordsOf(pathOf.apply(file));
-            lengths.set(words.size());
-            String name = String.join(" ", words);
-            // Every mark has one of these.
-            boolean mayBeMarked = file.path().contains("(") || name.contains("copy") || name.contains("opie");
-            String unmarked = mayBeMarked
-                    ? String.join(" ", wordsOf(MARK.matcher(pathOf.apply(file)).replaceAll("")))
-                    : name;
-            byWords.computeIfAbsent(name, _ -> new ArrayList<>()).add(file);
-            byUnmarkedWords.computeIfAbsent(unmarked, _ -> new ArrayList<>()).add(file);
-        }
+        List<Named> named = Lists.map(files, file -> new Named(file, new Words(pathOf.apply(file))));
         Set<Pair> pairs = new LinkedHashSet<>();
-        for (PinnedFile file : lengths.cardinality() > 1 ? files : List.<PinnedFile>of()) {
-            List<String> words = wordsOf(pathOf.apply(file));
-            for (int added = 1; added <= words.size(); added++) {
-                for (int at = 0; lengths.get(words.size() - added) && at + added <= words.size(); at++) {
-                    String rest =
-                            String.join(" ", Lists.join(words.subList(0, at), words.subList(at + added, words.size())));
-                    byWords.getOrDefault(rest, List.of()).forEach(original -> pairs.add(new Pair(original, file)));
-                }
-            }
+        addLonger(named, pairs);
+        List<Named> unmarked = Lists.map(named, each -> withoutMarks(each, pathOf));
+        BitSet repeated = new BitSet();
+        BitSet seen = new BitSet();
+        for (Named each : unmarked) {
+            int bit = bitOf(each.words.hash(), files.size());
+            (seen.get(bit) ? repeated : seen).set(bit);
         }
-        byUnmarkedWords.values().stream()
+        Lists.grouped(
+                        Lists.filter(unmarked, each -> repeated.get(bitOf(each.words.hash(), files.size()))),
+                        each -> each.words.list())
+                .stream()
                 .filter(family -> family.size() > 1)
+                .map(family -> Lists.map(family, Named::file))
                 .flatMap(family -> family.size() <= SMALL_FAMILY ? Stream.of(family) : split.apply(family).stream())
                 .forEach(family -> addPairs(new ArrayList<>(family), pairs));
         return List.copyOf(pairs);
+    }
+
+    private static Named withoutMarks(Named named, Function<PinnedFile, String> pathOf) {
+        // Every mark has one of these.
+        return named.file.path().contains("(") || named.words.contains("copy") || named.words.contains("opie")
+                ? new Named(named.file, new Words(MARK.matcher(pathOf.apply(named.file)).replaceAll("")))
+                : named;
+    }
+
+    /** Its place in a sieve that few other hashes pass. */
+    private static int bitOf(long hash, int files) {
+        return (int) Math.unsignedMultiplyHigh(hash, (long) BITS_A_FILE * files);
+    }
+
+    /** Pairs each name with those that it becomes without some words in a row. */
+    private static void addLonger(List<Named> named, Set<Pair> pairs) {
+        BitSet lengths = new BitSet();
+        named.forEach(each -> lengths.set(each.words.count()));
+        if (lengths.cardinality() <= 1) {
+            return;
+        }
+        Map<Long, List<Named>> byHash = named.stream().collect(Collectors.groupingBy(each -> each.words.hash()));
+        BitSet sieve = new BitSet();
+        byHash.keySet().forEach(hash -> sieve.set(bitOf(hash, named.size())));
+        for (Named longer : named) {
+            for (int added = 1; added <= longer.words.count(); added++) {
+                long[] rests = lengths.get(longer.words.count() - added) ? longer.words.hashesWithout(added) : NONE;
+                for (int at = 0; at < rests.length; at++) {
+                    if (sieve.get(bitOf(rests[at], named.size())) && byHash.containsKey(rests[at])) {
+                        List<String> rest = longer.words.list();
+                        rest.subList(at, at + added).clear();
+                        byHash.get(rests[at]).stream()
+                                .filter(original -> original.words.list().equals(rest))
+                                .forEach(original -> pairs.add(new Pair(original.file, longer.file)));
+                    }
+                }
+            }
+        }
     }
 
     private static void addPairs(List<PinnedFile> family, Set<Pair> pairs) {
@@ -101,30 +127,5 @@ final class CopyNames {
                 pairs.add(other.path().length() <= one.path().length() ? new Pair(other, one) : new Pair(one, other));
             }
         }
-    }
-
-    /** The runs of letters, and those of digits. */
-    private static List<String> wordsOf(String path) {
-        String text = Glob.unpacked(path).toLowerCase(Locale.ROOT);
-        List<String> words = new ArrayList<>();
-        for (int start = 0, end = 0; start < text.length(); start = end) {
-            Symbol kind = kindOf(text.codePointAt(start));
-            while (end < text.length() && kindOf(text.codePointAt(end)) == kind) {
-                end += Character.charCount(text.codePointAt(end));
-            }
-            if (kind != Symbol.OTHER) {
-                words.add(text.substring(start, end));
-            }
-        }
-        return words;
-    }
-
-    private static Symbol kindOf(int symbol) {
-        return switch (Character.getType(symbol)) {
-            case Character.DECIMAL_DIGIT_NUMBER, Character.LETTER_NUMBER, Character.OTHER_NUMBER -> Symbol.DIGIT;
-            case Character.NON_SPACING_MARK, Character.COMBINING_SPACING_MARK, Character.ENCLOSING_MARK ->
-                Symbol.LETTER;
-            default -> Character.isLetter(symbol) ? Symbol.LETTER : Symbol.OTHER;
-        };
     }
 }
