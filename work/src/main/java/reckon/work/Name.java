@@ -15,8 +15,7 @@ public record Name(String sha256) {
 
     /** @param standIn is given each record, from the outside in, and returns it or what counts in its place */
     public static Name of(Scope scope, Record parts, UnaryOperator<Object> standIn) {
-        NameEncoder encoder = new NameEncoder(standIn);
-        encoder.add(scope);
+        NameEncoder encoder = new NameEncoder(scope, standIn);
         encoder.add(parts);
         return new Name(encoder.hash());
     }

@@ -1,5 +1,8 @@
 package reckon.work;
 
+import java.lang.invoke.MethodType;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
@@ -25,32 +28,68 @@ import reckon.plan.Format;
 
 /** Hashes values so that no two differ only in where one ends: each has its kind before it, and its length. */
 final class NameEncoder {
-    private static final ClassValue<List<Method>> ACCESSORS = new ClassValue<>() {
+    /** @param hash stands for the name of its class, which would be a quarter of what is hashed */
+    private record Shape(long hash, List<MethodHandle> accessors) {}
+
+    /** A digest that has taken a scope, and is only copied. */
+    private record Begun(Object scope, MessageDigest digest) {}
+
+    private static final ClassValue<Shape> SHAPES = new ClassValue<>() {
         @Override
-        protected List<Method> computeValue(Class<?> type) {
-            List<Method> accessors = Stream.of(type.getRecordComponents())
-                    .map(RecordComponent::getAccessor)
-                    .toList();
-            accessors.forEach(accessor -> accessor.setAccessible(true));
-            return accessors;
+        protected Shape computeValue(Class<?> type) {
+            return new Shape(
+                    ByteBuffer.wrap(DigestUtils.sha256(type.getName())).getLong(),
+                    Stream.of(type.getRecordComponents())
+                            .map(NameEncoder::accessorOf)
+                            .toList());
         }
     };
 
-    /** A night has names for every file, and the names of their classes would be a quarter of what is hashed. */
-    private static final ClassValue<byte[]> CLASS_HASHES = new ClassValue<>() {
-        @Override
-        protected byte[] computeValue(Class<?> type) {
-            return Arrays.copyOf(DigestUtils.sha256(type.getName()), 2 * Long.BYTES);
-        }
-    };
+    /** A kind, and a number in groups of seven bits. */
+    private static final int MOST_HEAD_BYTES = 11;
 
-    private final MessageDigest digest = DigestUtils.getSha256Digest();
-    private final ByteBuffer pending = ByteBuffer.allocate(512);
+    /** A night has names for every file, all in one scope. */
+    private static volatile @Nullable Begun lastBegun;
+
+    private final MessageDigest digest;
+    private final byte[] pending = new byte[320];
+    private int length;
     private final Map<Integer, Integer> columns = new HashMap<>();
     private final UnaryOperator<Object> standIn;
 
-    NameEncoder(UnaryOperator<Object> standIn) {
+    NameEncoder(Scope scope, UnaryOperator<Object> standIn) {
+        this(digestAfter(standIn.apply(scope)), standIn);
+    }
+
+    private NameEncoder(MessageDigest digest, UnaryOperator<Object> standIn) {
+        this.digest = digest;
         this.standIn = standIn;
+    }
+
+    private static MessageDigest digestAfter(Object scope) {
+        Begun begun = lastBegun;
+        if (begun == null || (begun.scope != scope && !begun.scope.equals(scope))) {
+            var encoder = new NameEncoder(DigestUtils.getSha256Digest(), UnaryOperator.identity());
+            encoder.add(scope);
+            encoder.flush();
+            begun = new Begun(scope, encoder.digest);
+            lastBegun = begun;
+        }
+        try {
+            return (MessageDigest) begun.digest.clone();
+        } catch (CloneNotSupportedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static MethodHandle accessorOf(RecordComponent component) {
+        try {
+            Method accessor = component.getAccessor();
+            accessor.setAccessible(true);
+            return MethodHandles.lookup().unreflect(accessor).asType(MethodType.genericMethodType(1));
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     void add(@Nullable Object given) {
@@ -83,8 +122,11 @@ final class NameEncoder {
             case SortedSet<?> set -> addAll('<', set);
             case Optional<?> optional -> addAll('?', optional.stream().toList());
             case SortedMap<?, ?> map -> {
-                addAll('{', map.keySet());
-                addAll('}', map.values());
+                put('{', map.size());
+                map.forEach((key, element) -> {
+                    add(key);
+                    add(element);
+                });
             }
             case Object array
             when array.getClass().isArray() ->
@@ -98,13 +140,20 @@ final class NameEncoder {
     }
 
     private void addRecord(Record record) {
-        putBytes('r', CLASS_HASHES.get(record.getClass()));
-        for (Method accessor : ACCESSORS.get(record.getClass())) {
-            try {
-                add(accessor.invoke(record));
-            } catch (ReflectiveOperationException e) {
-                throw new IllegalStateException(e);
-            }
+        Shape shape = SHAPES.get(record.getClass());
+        put('r', shape.hash);
+        for (int i = 0; i < shape.accessors.size(); i++) {
+            add(componentOf(record, shape.accessors.get(i)));
+        }
+    }
+
+    private static @Nullable Object componentOf(Object record, MethodHandle accessor) {
+        try {
+            return (Object) accessor.invokeExact(record);
+        } catch (RuntimeException | Error e) {
+            throw e;
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
         }
     }
 
@@ -122,33 +171,40 @@ final class NameEncoder {
         }
         put('t', text.length());
         for (int i = 0; i < text.length(); i++) {
-            roomFor(Character.BYTES).putChar(text.charAt(i));
+            put('h', text.charAt(i));
         }
     }
 
     private void putBytes(char kind, byte[] bytes) {
         put(kind, bytes.length);
-        if (roomFor(bytes.length).remaining() < bytes.length) {
+        if (pending.length - length < bytes.length) {
+            flush();
             digest.update(bytes);
         } else {
-            pending.put(bytes);
+            System.arraycopy(bytes, 0, pending, length, bytes.length);
+            length += bytes.length;
         }
     }
 
     private void put(char kind, long number) {
-        roomFor(1 + Long.BYTES).put((byte) kind).putLong(number);
+        if (pending.length - length < MOST_HEAD_BYTES) {
+            flush();
+        }
+        pending[length++] = (byte) kind;
+        long rest = number;
+        for (; rest >>> 7 != 0; rest >>>= 7) {
+            pending[length++] = (byte) (rest | 0x80);
+        }
+        pending[length++] = (byte) rest;
     }
 
-    private ByteBuffer roomFor(int bytes) {
-        if (pending.remaining() < bytes) {
-            digest.update(pending.flip());
-            pending.clear();
-        }
-        return pending;
+    private void flush() {
+        digest.update(pending, 0, length);
+        length = 0;
     }
 
     String hash() {
-        digest.update(pending.flip());
+        flush();
         return HexFormat.of().formatHex(digest.digest());
     }
 }
