@@ -1,5 +1,9 @@
 package reckon.plan;
 
+import java.util.zip.Inflater;
+import java.util.zip.Adler32;
+import java.util.stream.IntStream;
+import java.nio.ByteBuffer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -17,6 +21,8 @@ import java.util.zip.InflaterInputStream;
  */
 public record StoredFormat(int version, int oldest) {
     private static final int STRETCH_BYTES = 8192;
+    private static final int PART_BYTES = 512 << 10;
+    private static final byte[] ZLIB_HEAD = {0x78, 0x01};
 
     public StoredFormat(int version) {
         this(version, version);
@@ -42,17 +48,42 @@ public record StoredFormat(int version, int oldest) {
         return pack(value, Deflater.NO_COMPRESSION);
     }
 
+    /** A long record is deflated in parts side by side. Each ends on a whole byte, so together they are one stream. */
     private byte[] pack(Object value, int level) {
+        byte[] plain = Json.BINARY.writeValueAsBytes(value);
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         bytes.write(version);
-        try (Deflater deflater = new Deflater(level);
-                OutputStream out = new DeflaterOutputStream(bytes, deflater)) {
-            byte[] plain = Json.BINARY.writeValueAsBytes(value);
-            for (int start = 0; start < plain.length; start += STRETCH_BYTES) {
-                int length = Math.min(STRETCH_BYTES, plain.length - start);
+        bytes.writeBytes(ZLIB_HEAD);
+        IntStream.range(0, Math.ceilDiv(plain.length, PART_BYTES))
+                .parallel()
+                .mapToObj(part -> deflated(plain, part * PART_BYTES, level))
+                .toList()
+                .forEach(bytes::writeBytes);
+        Adler32 checksum = new Adler32();
+        checksum.update(plain);
+        bytes.writeBytes(ByteBuffer.allocate(Integer.BYTES)
+                .putInt((int) checksum.getValue())
+                .array());
+        return bytes.toByteArray();
+    }
+
+    private static byte[] deflated(byte[] plain, int from, int level) {
+        int end = from + Math.min(PART_BYTES, plain.length - from);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (Deflater deflater = new Deflater(level, true)) {
+            var out = new DeflaterOutputStream(bytes, deflater, STRETCH_BYTES, true);
+            for (int start = from; start < end; start += STRETCH_BYTES) {
+                int length = Math.min(STRETCH_BYTES, end - start);
                 deflater.setStrategy(
                         looksPacked(plain, start, length) ? Deflater.HUFFMAN_ONLY : Deflater.DEFAULT_STRATEGY);
                 out.write(plain, start, length);
+            }
+            if (end == plain.length) {
+                out.finish();
+            } else {
+                // The first may only complete a change of strategy.
+                out.flush();
+                out.flush();
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -72,8 +103,9 @@ public record StoredFormat(int version, int oldest) {
     }
 
     public <T> T unpack(byte[] bytes, Class<T> type, String what) {
-        try (InputStream stored = new ByteArrayInputStream(bytes);
-                InputStream in = new InflaterInputStream(stored)) {
+        try (Inflater inflater = new Inflater();
+ InputStream stored = new ByteArrayInputStream(bytes);
+                InputStream in = new InflaterInputStream(stored, inflater, STRETCH_BYTES)) {
             check(stored.read(), what);
             return Json.BINARY.readValue(in.readAllBytes(), type);
         } catch (IOException e) {

@@ -17,7 +17,7 @@ class StoredFormatTest {
         for (int round = 0; round < 50; round++) {
             List<String> texts = new ArrayList<>();
             int noiseBytes = 0;
-            for (int i = 0; i < 10; i++) {
+            for (int i = 0; i < 10 + round; i++) {
                 byte[] noise = new byte[random.nextInt(40_000)];
                 random.nextBytes(noise);
                 noiseBytes += noise.length;

@@ -1,5 +1,6 @@
 package reckon.protocol;
 
+import java.util.stream.IntStream;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +14,7 @@ import tools.jackson.core.type.TypeReference;
 /** A list that is encoded in pages, and decodes only those that are read. Safe for any thread. */
 final class PagedList<T> extends AbstractList<T> implements RandomAccess {
     private static final int PAGE_ITEMS = 32;
+    private static final int MOST_IN_A_ROW = 4096;
 
     record Encoded(int size, List<byte[]> pages) {}
 
@@ -26,11 +28,12 @@ final class PagedList<T> extends AbstractList<T> implements RandomAccess {
     }
 
     static Encoded encode(List<?> items) {
+        IntStream pages = IntStream.range(0, Math.ceilDiv(items.size(), PAGE_ITEMS));
         return new Encoded(
                 items.size(),
-                items.stream()
-                        .gather(Gatherers.windowFixed(PAGE_ITEMS))
-                        .map(Json.BINARY::writeValueAsBytes)
+                (items.size() > MOST_IN_A_ROW ? pages.parallel() : pages)
+                        .mapToObj(page -> Json.BINARY.writeValueAsBytes(List.copyOf(
+                                items.subList(page * PAGE_ITEMS, Math.min(items.size(), (page + 1) * PAGE_ITEMS)))))
                         .toList());
     }
 
