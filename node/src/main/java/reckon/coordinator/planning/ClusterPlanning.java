@@ -164,9 +164,15 @@ public final class ClusterPlanning {
                     laps,
                     bound -> withStoredRows(bound, request),
                     planning -> {
-                        List<WorkerInfo> workers = holders.isEmpty() ? laps.time("workers", live::all) : holders;
-                        TableRoom.check(planning.pipeline().sources(), workers);
-                        return work.apply(measured(vouched(planning, input, scheduler), workers, now));
+                        Function<List<WorkerInfo>, T> plan = workers -> {
+                            TableRoom.check(planning.pipeline().sources(), workers);
+                            return work.apply(measured(vouched(planning, input, scheduler), workers, now));
+                        };
+                        return holders.isEmpty()
+                                ? laps.time(
+                                        "workers",
+                                        () -> live.forAll(workers -> laps.time("planning", () -> plan.apply(workers))))
+                                : plan.apply(holders);
                     }));
         } catch (ReckonException e) {
             throw live.absence().orElse(e);

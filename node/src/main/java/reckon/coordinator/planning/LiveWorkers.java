@@ -1,5 +1,6 @@
 package reckon.coordinator.planning;
 
+import java.util.function.Function;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -80,14 +81,35 @@ final class LiveWorkers {
 
     /** At least one. It blocks while more are joining, since a plan made for the first few would be slow. */
     List<WorkerInfo> all() {
+        return forAll(workers -> workers);
+    }
+
+    /** The plan for {@link #all}. While it waits, it plans for those that are there, since most often no other comes. */
+    <T> T forAll(Function<List<WorkerInfo>, T> plan) {
         while (true) {
             await(() -> !look().isEmpty() && scheduler.hasSettled());
             long giveUp = System.nanoTime() + WAIT_FOR_REST.toNanos();
-            await(() -> haveStoppedArriving() || System.nanoTime() - giveUp > 0);
+            BooleanSupplier isOver = () -> haveStoppedArriving() || System.nanoTime() - giveUp > 0;
+            while (!isOver.getAsBoolean()) {
+                List<WorkerInfo> some = look();
+                Optional<T> early = planEarly(some, plan);
+                await(() -> isOver.getAsBoolean() || !look().equals(some));
+                if (early.isPresent() && isOver.getAsBoolean() && look().equals(some)) {
+                    return early.get();
+                }
+            }
             List<WorkerInfo> alive = look();
             if (!alive.isEmpty()) {
-                return alive;
+                return plan.apply(alive);
             }
+        }
+    }
+
+    private static <T> Optional<T> planEarly(List<WorkerInfo> some, Function<List<WorkerInfo>, T> plan) {
+        try {
+            return Optional.of(some).filter(any -> !any.isEmpty()).map(plan);
+        } catch (ReckonException moreWorkersMayMendIt) {
+            return Optional.empty();
         }
     }
 
