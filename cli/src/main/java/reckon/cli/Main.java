@@ -1,5 +1,6 @@
 package reckon.cli;
 
+import reckon.worker.EarlyLoading;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -86,6 +87,9 @@ public final class Main {
     public static void main(String[] arguments) {
         if (arguments.length > 0 && List.of("coordinator", "worker").contains(arguments[0])) {
             System.setErr(Shown.asLog(arguments[0].equals("worker") ? System.err : new NeverStuck(System.err)));
+        }
+        if (arguments.length > 0 && arguments[0].equals("worker")) {
+            EarlyLoading.begin();
         }
         System.exit(execute(arguments));
     }

@@ -1,5 +1,7 @@
 package reckon.net;
 
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -95,6 +97,7 @@ public final class Transport implements AutoCloseable {
             Receiver receiver,
             ChannelFactory<Channel> sockets)
             throws IOException {
+        loadNetwork();
         this.sockets = sockets;
         List<Class<?>> all = new ArrayList<>(families);
         all.addFirst(Inbound.Hello.class);
@@ -118,6 +121,12 @@ public final class Transport implements AutoCloseable {
                 NioIoHandler.newFactory());
         server = bind(listen, serverTls);
         address = new Address(listen.host(), ((InetSocketAddress) server.localAddress()).getPort()).toString();
+    }
+
+    /** Loads the native library and the buffers. One thread at a time does, since those classes initialise each other. */
+    public static synchronized void loadNetwork() {
+        var _ = OpenSsl.isAvailable();
+        var _ = ByteBufAllocator.DEFAULT;
     }
 
     public void start() {

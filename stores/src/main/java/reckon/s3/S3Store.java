@@ -98,6 +98,16 @@ public final class S3Store {
         }
     }
 
+    /** The quick part of {@link #warmUp}: it only loads the code, with one request of each kind. */
+    public void load() {
+        try {
+            gateways.prepare();
+            StoreRehearsal.run(null, () -> true);
+        } catch (IOException e) {
+            throw ReckonException.of("rehearse requests to the store", e);
+        }
+    }
+
     public int gatewayCount() {
         return gateways.count();
     }

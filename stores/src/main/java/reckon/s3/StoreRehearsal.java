@@ -1,5 +1,6 @@
 package reckon.s3;
 
+import java.io.InputStream;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -38,7 +39,7 @@ public final class StoreRehearsal {
 
     /**
      * @param tls has a certificate, and trusts that under any name. Null for plain HTTP.
-     * @param stopped whether real work has come
+     * @param stopped whether real work has come. One small request of each kind is made all the same.
      */
     public static void run(@Nullable SSLContext tls, BooleanSupplier stopped) throws IOException {
         // Else each answer's body waits for the acknowledgement of its head.
@@ -83,6 +84,9 @@ public final class StoreRehearsal {
         S3Store store = new S3Store(gateways, S3Settings.DEFAULT_TIMEOUT);
         // In the order in which a run needs them.
         store.forEach(object.bucket(), "table/", _ -> {});
+        var _ = store.parse(object, InputStream::readAllBytes);
+        var _ = store.create(object, new byte[1]);
+        store.read(object, "version", 0, READ_BYTES).close();
         for (int i = 0; i < READS && !stopped.getAsBoolean(); i++) {
             store.read(object, "version", 0, READ_BYTES).close();
         }
