@@ -38,7 +38,8 @@ public record AgreedFile(PinnedFile file, List<Long> times, Origin origin, Layou
     public static List<AgreedFile> of(List<Survey> surveys, List<String> machines) {
         // Each survey is sorted, so in this order little is left to sort.
         Map<String, Holders> files = LinkedHashMap.newLinkedHashMap(
-                surveys.isEmpty() ? 0 : surveys.getFirst().files().size());
+                machines.isEmpty() ? 0 : surveys.getFirst().files().size());
+        List<AgreedFile> agreed = new ArrayList<>();
         Map<Layout, Layout> shared = new HashMap<>();
         for (int site = 0; site < surveys.size(); site++) {
             // Sizes and votes differ from site to site, and would keep equal layouts from being stored once.
@@ -46,17 +47,29 @@ public record AgreedFile(PinnedFile file, List<Long> times, Origin origin, Layou
                     .map(layout -> shared.computeIfAbsent(withoutCounts(layout), plain -> plain))
                     .toList();
             for (SurveyedFile found : surveys.get(site).files()) {
-                Holders copies =
-                        files.computeIfAbsent(found.path(), _ -> new Holders(found, layouts.get(found.layout())));
-                if (!machines.isEmpty()) {
-                    copies.add(found, machines.get(site));
+                Layout layout = layouts.get(found.layout());
+                if (machines.isEmpty()) {
+                    agreed.add(new AgreedFile(
+                            pinned(found, List.of()), List.of(found.modifiedMillis()), found.origin(), layout));
+                } else {
+                    files.computeIfAbsent(found.path(), _ -> new Holders(found, layout))
+                            .add(found, machines.get(site));
                 }
             }
         }
-        return files.values().stream()
-                .sorted(Comparator.comparing(copies -> copies.first.path()))
-                .map(Holders::agreed)
-                .toList();
+        files.values().forEach(copies -> agreed.add(copies.agreed()));
+        agreed.sort(Comparator.comparing(file -> file.file.path()));
+        List<AgreedFile> distinct = new ArrayList<>(agreed.size());
+        for (AgreedFile file : agreed) {
+            if (distinct.isEmpty() || !distinct.getLast().file.path().equals(file.file.path())) {
+                distinct.add(file);
+            }
+        }
+        return Collections.unmodifiableList(distinct);
+    }
+
+    private static PinnedFile pinned(SurveyedFile file, List<String> holders) {
+        return new PinnedFile(file.path(), file.bytes(), file.fingerprint(), file.rows(), file.pieces(), holders);
     }
 
     /**
@@ -144,13 +157,7 @@ public record AgreedFile(PinnedFile file, List<Long> times, Origin origin, Layou
         }
 
         AgreedFile agreed() {
-            PinnedFile file = new PinnedFile(
-                    first.path(),
-                    first.bytes(),
-                    first.fingerprint(),
-                    first.rows(),
-                    first.pieces(),
-                    List.copyOf(holders));
+            PinnedFile file = pinned(first, List.copyOf(holders));
             return new AgreedFile(
                     file, List.copyOf(times), first.origin().withStamp(stamp).withChecksum(checksum), layout);
         }

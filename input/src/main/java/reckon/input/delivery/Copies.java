@@ -1,5 +1,7 @@
 package reckon.input.delivery;
 
+import java.util.stream.IntStream;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -68,6 +70,9 @@ public final class Copies {
 
     /** Packing or unpacking a file often leaves both forms. */
     public static void refusePacked(List<AgreedFile> files) {
+        if (files.stream().noneMatch(file -> isPacked(file.file().path()))) {
+            return;
+        }
         Map<String, String> byPlainName = new HashMap<>();
         List<Fault> faults = new ArrayList<>();
         for (AgreedFile file : files) {
@@ -96,12 +101,20 @@ public final class Copies {
             Predicate<PinnedFile> counts,
             InputFiles inputFiles) {
         List<AgreedFile> files = all.stream().filter(AgreedFile::hasRows).toList();
-        Map<String, List<Long>> times = HashMap.newHashMap(files.size());
-        files.forEach(file -> times.put(file.file().path(), file.times()));
-        Reader input = lengths -> inputFiles.startsOf(
-                lengths, file -> PinnedCopies.versionOf(file, Objects.requireNonNull(times.get(file.path())), format));
+        Map<String, List<Long>> times = new HashMap<>();
+        Reader input = lengths -> {
+            if (times.isEmpty() && !lengths.isEmpty()) {
+                files.forEach(file -> times.put(file.file().path(), file.times()));
+            }
+            return inputFiles.startsOf(
+                    lengths,
+                    file -> PinnedCopies.versionOf(file, Objects.requireNonNull(times.get(file.path())), format));
+        };
         Map<String, String> folders = new HashMap<>();
         Function<PinnedFile, String> pathOf = file -> {
+            if (file.path().indexOf('=') < 0) {
+                return file.path();
+            }
             int name = file.path().lastIndexOf('/') + 1;
             return folders.computeIfAbsent(
                             file.path().substring(0, name), folder -> HivePartitions.respelt(folder, keys))
@@ -122,8 +135,9 @@ public final class Copies {
             Function<PinnedFile, Map<String, String>> keysOf,
             Predicate<PinnedFile> counts,
             Reader input) {
+        Set<Long> repeated = repeatedGlimpses(files);
         List<List<PinnedFile>> groups = Lists.grouped(
-                        Lists.filter(files, file -> file.origin().glimpse() != 0),
+                        Lists.filter(files, file -> repeated.contains(file.origin().glimpse())),
                         file -> List.of(file.origin().glimpse(), keysOf.apply(file.file())))
                 .stream()
                 .filter(group -> group.size() > 1)
@@ -134,6 +148,17 @@ public final class Copies {
                 .filter(equal -> counts.test(equal.getFirst()))
                 .forEach(equal -> faults.addAll(allButTheFirstOf(equal)));
         FaultyFiles.refuse(faults);
+    }
+
+    private static Set<Long> repeatedGlimpses(List<AgreedFile> files) {
+        long[] sorted = files.stream()
+                .mapToLong(file -> file.origin().glimpse())
+                .sorted()
+                .toArray();
+        return IntStream.range(1, sorted.length)
+                .filter(i -> sorted[i] != 0 && sorted[i] == sorted[i - 1])
+                .mapToObj(i -> sorted[i])
+                .collect(Collectors.toSet());
     }
 
     private static List<Fault> allButTheFirstOf(List<PinnedFile> equal) {
@@ -233,10 +258,10 @@ public final class Copies {
     private static Stream<Pair> hardLinks(List<AgreedFile> files, Function<PinnedFile, String> pathOf) {
         Map<List<Object>, PinnedFile> first = new HashMap<>();
         List<Pair> pairs = new ArrayList<>();
-        for (AgreedFile file : files) {
+        for (AgreedFile file : Lists.filter(files, each -> each.origin().stamp() != 0)) {
             PinnedFile other = first.putIfAbsent(
                     List.of(file.origin().stamp(), FolderKeys.keysOf(pathOf.apply(file.file()))), file.file());
-            if (other != null && file.origin().stamp() != 0) {
+            if (other != null) {
                 pairs.add(new Pair(other, file.file()));
             }
         }

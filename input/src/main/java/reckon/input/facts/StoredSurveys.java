@@ -1,5 +1,7 @@
 package reckon.input.facts;
 
+import reckon.input.store.Unreadable;
+import org.jspecify.annotations.Nullable;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -47,6 +49,13 @@ public final class StoredSurveys {
 
     record SharedLayout(long id) {}
 
+    private record Found(Store.Entry file, @Nullable Entry entry) {
+        Entry stored() {
+            return Objects.requireNonNull(entry);
+        }
+    }
+
+    private static final Survey NOTHING = new Survey(List.of(), List.of());
     private static final Duration LONG_LISTING = Duration.ofMillis(250);
 
     private final Shelf shelf;
@@ -88,16 +97,27 @@ public final class StoredSurveys {
      * @param describe opens some of the files
      */
     public Survey of(List<Store.Entry> listing, Function<List<Store.Entry>, Survey> describe) {
-        recall(listing);
-        List<Store.Entry> unknown = Lists.filter(listing, file -> !facts.containsKey(file.path()));
-        if (unknown.isEmpty()) {
-            return surveyOf(listing);
-        }
+        var _ = wanted.complete(null);
+        Map<Name, Entry> index = Parallel.await(stored);
+        List<Found> named = listing.parallelStream()
+                .map(file -> new Found(file, index.isEmpty() ? null : index.get(nameOf(file))))
+                .toList();
+        List<Found> found = Lists.filter(named, each -> each.entry != null);
+        Future<List<Store.Entry>> lost = Parallel.start("stored-surveys", () -> recall(found, index));
         Instant start = Instant.now();
-        Survey fresh = describe.apply(unknown);
+        List<Store.Entry> unknown = Lists.map(Lists.filter(named, each -> each.entry == null), Found::file);
+        Survey fresh = unknown.isEmpty() ? NOTHING : describe.apply(unknown);
+        List<Store.Entry> forgotten = Parallel.await(lost);
+        Survey again = forgotten.isEmpty() ? NOTHING : describe.apply(forgotten);
         learn(fresh, unknown);
-        shelf.later(() -> store(unknown, start));
-        return surveyOf(listing).after(fresh.unreadable());
+        learn(again, forgotten);
+        if (!unknown.isEmpty() || !forgotten.isEmpty()) {
+            shelf.later(() -> store(Lists.join(unknown, forgotten), start));
+        }
+        return surveyOf(listing)
+                .after(Lists.join(fresh.unreadable(), again.unreadable()).stream()
+                        .sorted(Comparator.comparing(Unreadable::path))
+                        .toList());
     }
 
     private Name nameOf(Store.Entry file) {
@@ -109,24 +129,15 @@ public final class StoredSurveys {
                 file.origin().stamp()));
     }
 
-    private void recall(List<Store.Entry> listing) {
-        record Found(String path, Entry entry) {}
-        var _ = wanted.complete(null);
-        Map<Name, Entry> index = Parallel.await(stored);
-        if (index.isEmpty()) {
-            return;
-        }
-        List<Found> found = listing.parallelStream()
-                .flatMap(file ->
-                        Optional.ofNullable(index.get(nameOf(file)))
-                                .map(entry -> new Found(file.path(), entry))
-                                .stream())
-                .sorted(Comparator.comparing(Found::entry, Entry.BY_PLACE))
+    /** Returns the files whose facts are gone or damaged. */
+    private List<Store.Entry> recall(List<Found> unsorted, Map<Name, Entry> index) {
+        List<Found> found = unsorted.stream()
+                .sorted(Comparator.comparing(Found::stored, Entry.BY_PLACE))
                 .toList();
-        Iterator<Optional<byte[]>> read = shelf.read(group, Lists.map(found, Found::entry));
+        Iterator<Optional<byte[]>> read = shelf.read(group, Lists.map(found, Found::stored));
         // An entry's count is its layout, so the layouts need not wait for the facts.
         List<Entry> shared = found.stream()
-                .map(each -> each.entry().count())
+                .map(each -> each.stored().count())
                 .distinct()
                 .map(id -> index.get(shelf.name(new SharedLayout(id))))
                 .filter(Objects::nonNull)
@@ -134,10 +145,13 @@ public final class StoredSurveys {
         Iterator<Optional<byte[]>> texts = shelf.read(group, shared);
         shared.forEach(entry ->
                 texts.next().ifPresent(text -> layouts.put(entry.count(), Json.BINARY.readValue(text, Layout.class))));
+        List<Store.Entry> lost = new ArrayList<>();
         found.forEach(each -> read.next()
                 .map(Fact::decode)
                 .filter(fact -> layouts.containsKey(fact.layout()))
-                .ifPresent(fact -> facts.put(each.path(), fact)));
+                .ifPresentOrElse(fact -> facts.put(each.file.path(), fact), () -> lost.add(each.file)));
+        lost.sort(Comparator.comparing(Store.Entry::path));
+        return lost;
     }
 
     private void learn(Survey fresh, List<Store.Entry> asked) {

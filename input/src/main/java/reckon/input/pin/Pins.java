@@ -59,6 +59,8 @@ public final class Pins {
         List<String> layouts = new ArrayList<>();
         IdentityHashMap<Layout, Integer> numbers = new IdentityHashMap<>();
         StringBuilder index = new StringBuilder();
+        AgreedFile last = null;
+        String line = "";
         for (AgreedFile file : files) {
             Integer number = numbers.get(file.layout());
             if (number == null) {
@@ -66,14 +68,19 @@ public final class Pins {
                 numbers.put(file.layout(), number);
                 layouts.add(Json.TEXT.writeValueAsString(file.layout()));
             }
-            index.append(digits(number, LAYOUT_DIGITS))
-                    .append(digits(file.times().getFirst(), TIME_DIGITS));
+            long time = file.times().getFirst();
+            // In a bucket, all files of a layout have the same line.
+            if (last == null || last.layout() != file.layout() || last.times().getFirst() != time) {
+                line = digits(number, LAYOUT_DIGITS) + digits(time, TIME_DIGITS);
+            }
+            index.append(line);
+            last = file;
         }
         String older = files.stream().anyMatch(file -> file.times().size() > 1)
                 ? files.stream().map(Pins::olderCopies).collect(Collectors.joining(";"))
                 : "";
         long stamps = files.stream()
-                .filter(file -> file.file().bytes() > Fingerprint.WHOLE_BYTES)
+                .filter(file -> file.origin().stamp() != 0 && file.file().bytes() > Fingerprint.WHOLE_BYTES)
                 .mapToLong(
                         file -> shareOfStamps(file.file().path(), file.origin().stamp()))
                 .sum();
@@ -243,9 +250,10 @@ public final class Pins {
     public List<Long> timesOf(int file) {
         int start = file * (LAYOUT_DIGITS + TIME_DIGITS) + LAYOUT_DIGITS;
         long newest = Long.parseLong(index().files(), start, start + TIME_DIGITS, RADIX);
-        Stream<String> ages = older.isEmpty() || older.get(file).isEmpty()
-                ? Stream.of()
-                : Stream.of(older.get(file).split(","));
+        if (older.isEmpty() || older.get(file).isEmpty()) {
+            return List.of(newest);
+        }
+        Stream<String> ages = Stream.of(older.get(file).split(","));
         return Stream.concat(Stream.of(newest), ages.map(age -> newest - Long.parseLong(age, RADIX)))
                 .toList();
     }

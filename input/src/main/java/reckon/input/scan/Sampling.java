@@ -63,10 +63,12 @@ public final class Sampling {
     public static Function<String, Optional<SampleRequest>> ofShortTexts(String root, Source source) {
         Pins pins = new Pins(source);
         Map<String, Integer> places = new HashMap<>();
-        source.files().forEach(file -> places.put(file.path(), places.size()));
+        if (source.spec().format().isText()) {
+            source.files().forEach(file -> places.put(file.path(), places.size()));
+        }
         return path -> Optional.ofNullable(places.get(path))
                 .map(pins::get)
-                .filter(pin -> pin.format().isText() && !source.fields().isEmpty())
+                .filter(_ -> !source.fields().isEmpty())
                 .filter(pin -> pin.file().rows() <= SHORT_ROWS && pin.file().bytes() <= SHORT_BYTES)
                 .map(pin -> new SampleRequest(root, false, pin, source.fields(), 0, ROWS, SOURCE_BYTES));
     }

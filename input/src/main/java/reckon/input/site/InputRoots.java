@@ -82,8 +82,11 @@ public record InputRoots(List<String> roots, List<String> closed) {
             throw outside(input);
         }
         List<Path> closedPlaces = placesOf(closed, S3Address.matches(input));
+        // A bucket has no links, so only a way up can leave the input.
+        boolean holdsNone = S3Address.matches(input)
+                && closedPlaces.stream().noneMatch(place -> place.startsWith(placeOf(input)));
         Parallel.inSlices(
-                Lists.join(List.of(""), paths),
+                Lists.join(List.of(""), holdsNone ? Lists.filter(paths, path -> path.contains("..")) : paths),
                 THREADS,
                 PATHS_A_THREAD,
                 slice -> checkOpen(input, slice, closedPlaces));
@@ -108,7 +111,7 @@ public record InputRoots(List<String> roots, List<String> closed) {
     public void checkEntries(String root, List<Store.Entry> entries) {
         check(root, entries.stream().map(Store.Entry::path).toList());
         Mounts mounts = Mounts.of(root);
-        for (List<Store.Entry> own : Lists.grouped(entries, entry -> mounts.nameOf(entry.path()))) {
+        for (List<Store.Entry> own : Lists.grouped(Lists.filter(entries, entry -> entry.place() != null), entry -> mounts.nameOf(entry.path()))) {
             String input = mounts.placeOf(own.getFirst().path());
             Path base = placeOf(input);
             for (Store.Entry entry : own) {

@@ -60,6 +60,7 @@ public final class SpreadSite implements InputSite {
     /** Scanning a file takes about twelve times as long as opening it, and slows that down. */
     private static final int FIRST_PART = 6;
 
+    private static final int SMALL_SHARES = 8;
     private static final long LEAST_SHARE_BYTES = 32 << 20;
     private static final long USUAL_BYTES_A_SECOND = 100_000_000;
     private static final Duration PATIENCE = Duration.ofMillis(500);
@@ -172,6 +173,13 @@ public final class SpreadSite implements InputSite {
         return Math.max(Math.ceilDiv(files, LARGEST_SHARE), Math.min(workers().size(), files / LEAST_SHARE));
     }
 
+    /** A bucket's footers cost waiting, not work. So they go in small shares, of which workers that are still starting get some. */
+    private static int sharesInABucket(SurveyRequest request, List<Store.Entry> entries) {
+        return request.spec().format().isColumnar() && !entries.getFirst().version().isEmpty()
+                ? Math.min(SMALL_SHARES, entries.size() / LEAST_SHARE)
+                : 0;
+    }
+
     /** A few files are opened as quickly as the shelf is. */
     private Survey recallOrDescribe(SurveyRequest request, List<Store.Entry> entries, Optional<StoredSurveys> stored) {
         if (stored.isPresent() && entries.size() > LEAST_SHARE) {
@@ -203,7 +211,7 @@ public final class SpreadSite implements InputSite {
 
     private Survey inShares(SurveyRequest request, List<Store.Entry> entries) {
         return joined(spread(
-                dealt(entries, sharesFor(entries.size())),
+                dealt(entries, Math.max(sharesFor(entries.size()), sharesInABucket(request, entries))),
                 PATIENCE,
                 (worker, share) -> worker.survey(List.of(request.of(Lists.map(share, ListedFile::of))))
                         .thenApply(answer -> answer.map(List::getFirst)),
