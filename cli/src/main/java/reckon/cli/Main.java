@@ -1,6 +1,5 @@
 package reckon.cli;
 
-import reckon.worker.EarlyLoading;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -19,6 +18,7 @@ import reckon.client.UnknownOutcomeException;
 import reckon.net.Release;
 import reckon.plan.ReckonException;
 import reckon.transfer.postgres.PostgresUrl;
+import reckon.worker.EarlyLoading;
 
 @Command(
         name = "reckon",

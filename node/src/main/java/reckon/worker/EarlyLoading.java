@@ -1,7 +1,7 @@
 package reckon.worker;
 
-import org.slf4j.LoggerFactory;
 import java.util.List;
+import org.slf4j.LoggerFactory;
 import reckon.gate.GateMessage;
 import reckon.input.Parallel;
 import reckon.net.Transport;
@@ -30,7 +30,8 @@ public final class EarlyLoading {
         }
         // Else the first lines of the other threads would be held back, with a warning.
         var _ = LoggerFactory.getILoggerFactory();
-        for (Runnable step : List.<Runnable>of(EarlyLoading::loadCodecs, Transport::loadNetwork, EarlyLoading::loadStore)) {
+        for (Runnable step :
+                List.<Runnable>of(EarlyLoading::loadCodecs, Transport::loadNetwork, EarlyLoading::loadStore)) {
             var _ = Parallel.start("early-loading", () -> {
                 step.run();
                 return step;

@@ -1,17 +1,16 @@
 package reckon.plan;
 
-import java.util.zip.Inflater;
-import java.util.zip.Adler32;
-import java.util.stream.IntStream;
-import java.nio.ByteBuffer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
+import java.util.zip.Adler32;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
+import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
 
 /**
@@ -104,7 +103,7 @@ public record StoredFormat(int version, int oldest) {
 
     public <T> T unpack(byte[] bytes, Class<T> type, String what) {
         try (Inflater inflater = new Inflater();
- InputStream stored = new ByteArrayInputStream(bytes);
+                InputStream stored = new ByteArrayInputStream(bytes);
                 InputStream in = new InflaterInputStream(stored, inflater, STRETCH_BYTES)) {
             check(stored.read(), what);
             return Json.BINARY.readValue(in.readAllBytes(), type);

@@ -1,13 +1,12 @@
 package reckon.protocol;
 
-import java.util.stream.IntStream;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
-import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import reckon.plan.Json;
 import tools.jackson.core.type.TypeReference;
 

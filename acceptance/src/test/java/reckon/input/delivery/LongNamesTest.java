@@ -10,7 +10,6 @@ import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import reckon.acceptance.known.ExpectedToFail;
 import reckon.plan.Source;
 
 /** The work is counted in the bytes that it allocates, which a busy machine does not change. */

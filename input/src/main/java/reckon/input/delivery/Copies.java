@@ -1,17 +1,17 @@
 package reckon.input.delivery;
 
-import java.util.stream.IntStream;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.input.delivery.CopyNames.Pair;
 import reckon.input.folders.HivePartitions;
@@ -137,7 +137,8 @@ public final class Copies {
             Reader input) {
         Set<Long> repeated = repeatedGlimpses(files);
         List<List<PinnedFile>> groups = Lists.grouped(
-                        Lists.filter(files, file -> repeated.contains(file.origin().glimpse())),
+                        Lists.filter(
+                                files, file -> repeated.contains(file.origin().glimpse())),
                         file -> List.of(file.origin().glimpse(), keysOf.apply(file.file())))
                 .stream()
                 .filter(group -> group.size() > 1)

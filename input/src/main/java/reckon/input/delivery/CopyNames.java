@@ -1,20 +1,16 @@
 package reckon.input.delivery;
 
-import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import reckon.input.store.Glob;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Source.PinnedFile;
@@ -73,7 +69,9 @@ final class CopyNames {
     private static Named withoutMarks(Named named, Function<PinnedFile, String> pathOf) {
         // Every mark has one of these.
         return named.file.path().contains("(") || named.words.contains("copy") || named.words.contains("opie")
-                ? new Named(named.file, new Words(MARK.matcher(pathOf.apply(named.file)).replaceAll("")))
+                ? new Named(
+                        named.file,
+                        new Words(MARK.matcher(pathOf.apply(named.file)).replaceAll("")))
                 : named;
     }
 

@@ -48,7 +48,9 @@ public final class Links {
     /** Each under one of its paths. */
     public List<AgreedFile> files() {
         Set<String> dropped = Set.copyOf(Lists.map(aliases, Alias::path));
-        return dropped.isEmpty() ? all : Lists.filter(all, file -> !dropped.contains(file.file().path()));
+        return dropped.isEmpty()
+                ? all
+                : Lists.filter(all, file -> !dropped.contains(file.file().path()));
     }
 
     /** Refuses a file whose paths give one of the source's keys two values. */

@@ -1,7 +1,5 @@
 package reckon.input.facts;
 
-import reckon.input.store.Unreadable;
-import org.jspecify.annotations.Nullable;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import reckon.input.Parallel;
 import reckon.input.Scratch;
 import reckon.input.format.Layout;
@@ -29,6 +28,7 @@ import reckon.input.format.SurveyedFile;
 import reckon.input.store.Origin;
 import reckon.input.store.Stamps;
 import reckon.input.store.Store;
+import reckon.input.store.Unreadable;
 import reckon.plan.Format;
 import reckon.plan.Json;
 import reckon.plan.Lists;

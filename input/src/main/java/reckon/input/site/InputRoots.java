@@ -83,8 +83,8 @@ public record InputRoots(List<String> roots, List<String> closed) {
         }
         List<Path> closedPlaces = placesOf(closed, S3Address.matches(input));
         // A bucket has no links, so only a way up can leave the input.
-        boolean holdsNone = S3Address.matches(input)
-                && closedPlaces.stream().noneMatch(place -> place.startsWith(placeOf(input)));
+        boolean holdsNone =
+                S3Address.matches(input) && closedPlaces.stream().noneMatch(place -> place.startsWith(placeOf(input)));
         Parallel.inSlices(
                 Lists.join(List.of(""), holdsNone ? Lists.filter(paths, path -> path.contains("..")) : paths),
                 THREADS,
@@ -111,7 +111,8 @@ public record InputRoots(List<String> roots, List<String> closed) {
     public void checkEntries(String root, List<Store.Entry> entries) {
         check(root, entries.stream().map(Store.Entry::path).toList());
         Mounts mounts = Mounts.of(root);
-        for (List<Store.Entry> own : Lists.grouped(Lists.filter(entries, entry -> entry.place() != null), entry -> mounts.nameOf(entry.path()))) {
+        for (List<Store.Entry> own : Lists.grouped(
+                Lists.filter(entries, entry -> entry.place() != null), entry -> mounts.nameOf(entry.path()))) {
             String input = mounts.placeOf(own.getFirst().path());
             Path base = placeOf(input);
             for (Store.Entry entry : own) {

@@ -175,7 +175,8 @@ public final class SpreadSite implements InputSite {
 
     /** A bucket's footers cost waiting, not work. So they go in small shares, of which workers that are still starting get some. */
     private static int sharesInABucket(SurveyRequest request, List<Store.Entry> entries) {
-        return request.spec().format().isColumnar() && !entries.getFirst().version().isEmpty()
+        return request.spec().format().isColumnar()
+                        && !entries.getFirst().version().isEmpty()
                 ? Math.min(SMALL_SHARES, entries.size() / LEAST_SHARE)
                 : 0;
     }

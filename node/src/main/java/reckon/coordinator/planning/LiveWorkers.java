@@ -1,6 +1,5 @@
 package reckon.coordinator.planning;
 
-import java.util.function.Function;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reckon.coordinator.member.Absence;
 import reckon.coordinator.running.SchedulerHost;
