@@ -72,7 +72,8 @@ final class Words {
         for (int start = 0, end = 0; start < text.length(); start = end) {
             Symbol kind = kindOf(text.codePointAt(start));
             long hash = 1;
-            for (int symbol; end < text.length() && kindOf(symbol = text.codePointAt(end)) == kind; ) {
+            while (end < text.length() && kindOf(text.codePointAt(end)) == kind) {
+                int symbol = text.codePointAt(end);
                 end += Character.charCount(symbol);
                 hash = Long.rotateLeft((hash + symbol) * BASE, 29);
             }
