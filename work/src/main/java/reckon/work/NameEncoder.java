@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -67,7 +68,7 @@ final class NameEncoder {
 
     private static MessageDigest digestAfter(Object scope) {
         Begun begun = lastBegun;
-        if (begun == null || (begun.scope != scope && !begun.scope.equals(scope))) {
+        if (begun == null || !Objects.equals(begun.scope, scope)) {
             var encoder = new NameEncoder(DigestUtils.getSha256Digest(), UnaryOperator.identity());
             encoder.add(scope);
             encoder.flush();

@@ -59,7 +59,8 @@ public final class Pins {
         List<String> layouts = new ArrayList<>();
         IdentityHashMap<Layout, Integer> numbers = new IdentityHashMap<>();
         StringBuilder index = new StringBuilder();
-        AgreedFile last = null;
+        int lastNumber = -1;
+        long lastTime = 0;
         String line = "";
         for (AgreedFile file : files) {
             Integer number = numbers.get(file.layout());
@@ -70,11 +71,12 @@ public final class Pins {
             }
             long time = file.times().getFirst();
             // In a bucket, all files of a layout have the same line.
-            if (last == null || last.layout() != file.layout() || last.times().getFirst() != time) {
+            if (number != lastNumber || time != lastTime) {
                 line = digits(number, LAYOUT_DIGITS) + digits(time, TIME_DIGITS);
+                lastNumber = number;
+                lastTime = time;
             }
             index.append(line);
-            last = file;
         }
         String older = files.stream().anyMatch(file -> file.times().size() > 1)
                 ? files.stream().map(Pins::olderCopies).collect(Collectors.joining(";"))
