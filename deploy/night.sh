@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs the settlement benchmark on real machines. Run each step on every host, and wait for all before the next.
-set -euo pipefail
+set -Eeuo pipefail
 
 usage() {
   cat >&2 <<'END'
@@ -20,7 +20,7 @@ Steps:
   ready                 makes the bucket and waits for all workers (on one coordinator's host)
   upload [PART]         generates the night into the store: all of it, or the early or the late part; any host may help
   bare-reads [DEPOTS]   times ranged reads of so many depots' files (4) with curl, to compare the scan with
-  sample                records what this host is doing, for bench/timeline/table.py; after each start
+  sample                records what this host is doing, for bench/timeline/table.py
   prepare [OPTION...]   prepares the files that are in the store (on one coordinator's host)
   forget-work AT        deletes the stored work that is newer than that Unix time, so that a close can be timed again (on one host)
   bare-uploads AT [N]   at that Unix time, uploads as many bytes as a worker's lines with curl, in N files (2)
@@ -51,6 +51,8 @@ Settings, the same on every host:
   NIGHT_HARD            if set, event_type is left out of the first step's key
   NIGHT_WAREHOUSE       its name in the bucket (warehouse)
   NIGHT_PORT            of the coordinators (7400); two releases that take turns need one each, and their own folders and warehouse
+  NIGHT_START           the Unix time at which `close` starts, for faults that go by the clock (as soon as it can)
+  NIGHT_PATIENCE        the seconds for which `ready` and `close` wait for other hosts (180)
   NIGHT_RECKON          the launcher of another release (this one's)
   MINIO                 the store's program (minio)
 END
@@ -60,6 +62,8 @@ END
 (($# >= 3)) || usage
 hosts=$1 index=$2 step=$3
 shift 3
+# A quiet command, such as curl -s, would otherwise end a step without a word.
+trap '((BASH_SUBSHELL > 0)) || echo "night.sh: $step failed near line $LINENO" >&2' ERR
 
 deploy=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
 reckon=${NIGHT_RECKON:-$deploy/../bin/reckon}
@@ -87,7 +91,7 @@ events=${NIGHT_EVENTS:-$((60000000 * ${#workers[@]}))}
 share_as() { with_role "$1" | awk -v host="$host" '$1 == host { place = NR - 1 } END { print place "/" NR }'; }
 share=$(share_as worker)
 night=(--events "$events" --seed "$seed" --uploads "${NIGHT_UPLOADS:-0}")
-zones=${NIGHT_ZONES:-1}
+zones=${NIGHT_ZONES:-1} patience=${NIGHT_PATIENCE:-180}
 warehouse=s3://$bucket/${NIGHT_WAREHOUSE:-warehouse}
 stored_input=$bucket/input/$events-$seed
 audit=$bucket/audit/$events-$seed${NIGHT_HARD:+-hard}
@@ -222,14 +226,14 @@ start() {
 
 sample() {
   local worker=()
-  is_running "$dir/pids/worker-0" && worker=(--worker "$(<"$dir/pids/worker-0")")
+  if is worker; then worker=(--worker "$dir/pids/worker-0"); fi
   launch samples python3 "$deploy/../bench/timeline/sample.py" "${worker[@]}" --log "$dir/logs/worker-0.log"
 }
 
 stop() {
   local file
   for file in "$dir/pids/${1:-}"*; do
-    is_running "$file" && kill "$(<"$file")"
+    if is_running "$file"; then kill "$(<"$file")" || true; fi
   done
   for file in "$dir/pids/${1:-}"*; do
     while is_running "$file"; do sleep 0.1; done
@@ -338,7 +342,7 @@ make_bucket() {
 
 ready() {
   local wanted=$((${#workers[@]} * ${NIGHT_WORKERS:-1})) alive=0 store=down
-  while ((SECONDS < 180)); do
+  while ((SECONDS < patience)); do
     [[ $store == up ]] || { make_bucket && store=up; } || true
     alive=$(ask_leader /v1/status | jq '[.workers[] | select(.alive)] | length') || alive=0
     [[ $store == up ]] && ((alive >= wanted)) && break
@@ -378,49 +382,114 @@ prepare() {
   "$reckon" prepare "$(pipeline)" --cluster "$cluster" --set day=2027-01-04 --input "s3://$stored_input" "$@"
 }
 
-run() {
-  local key=${1:?name a key} files last status=0
-  local source=(--input "$input" --input-on-workers)
-  shift
+# insist COMPLAINT COMMAND...
+insist() {
+  until "${@:2}"; do
+    ((SECONDS < patience)) || fail "$1"
+    sleep 0.3
+  done
+}
+
+read_status() { cluster_status=$(ask_leader /v1/status); }
+status_says() { read_status && jq -e "$@" <<<"$cluster_status" >/dev/null; }
+
+# Sets `submission` to the arguments of the run.
+draft() {
+  local key=$1 files last source=(--input "$input" --input-on-workers)
   [[ ${NIGHT_FROM_STORE:-} ]] && source=(--input "s3://$stored_input")
   files=$(count_files)
+  insist "no coordinator answers as the leader" read_status
   # Every run settles the same day, so it replaces the one that stands.
-  last=$("$reckon" status --cluster "$cluster" --json | jq -r --arg key "$key" \
-    'first(.runs[] | select(.state == "published" and .key != $key and (.replaced_by // $key) == $key) | .key)')
-  [[ $last ]] && set -- --replaces "$last" "$@"
-  coordinators_now >"$dir/runs/$key.before"
-  sleep_until "${start_at:-0}"
-  "$reckon" run "$(pipeline)" --cluster "$cluster" --key "$key" --set day=2027-01-04 --json \
-    "${source[@]}" --expect-files "$files" "$@" >"$dir/runs/$key.json" || status=$?
-  [[ ! ${start_at:-} ]] || awk -v at="$start_at" -v now="$EPOCHREALTIME" \
-    'BEGIN { printf "The client had its answer %.1f s after the start at %d.\n", now - at, at }' | tee "$dir/runs/$key.close"
-  ask_leader "/v1/runs/$key/detail" >"$dir/runs/$key.timeline" || true
-  coordinators_now >"$dir/runs/$key.after"
-  [[ -s $dir/runs/$key.json ]] && jq -e .seconds "$dir/runs/$key.json" >/dev/null && report "$key"
+  last=$(jq -r --arg key "$key" \
+    'first(.runs[] | select(.state == "published" and .key != $key and (.replaced_by // $key) == $key) | .key)' <<<"$cluster_status")
+  submission=("$(pipeline)" --cluster "$cluster" --key "$key" --set day=2027-01-04 --json "${source[@]}" --expect-files "$files")
+  [[ ! $last ]] || submission+=(--replaces "$last")
+  submission+=("${@:2}")
+}
+
+# submit KEY [START]
+submit() {
+  local run=$dir/runs/$1 at=${2:-} status=0
+  coordinators_now >"$run.before"
+  sleep_until "${at:-0}"
+  "$reckon" run "${submission[@]}" >"$run.json" || status=$?
+  if [[ $at ]]; then
+    awk -v at="$at" -v now="$EPOCHREALTIME" \
+      'BEGIN { printf "The client had its answer %.1f s after the start at %d.\n", now - at, at }' | tee "$run.close"
+    traffic >>"$run.traffic" || true
+    awk '{ for (i = 1; i <= NF; i++) grown[i] = $i - was[i]; split($0, was) }
+      END { if (NR == 2) printf "The store served %d requests, with %.2f GB read and %.2f GB written.\n", grown[1], grown[3], grown[6] }' "$run.traffic"
+  fi
+  ask_leader "/v1/runs/$1/detail" >"$run.timeline" || true
+  coordinators_now >"$run.after"
+  if jq -es 'any(.seconds)' "$run.json" >/dev/null; then report "$1"; else cat "$run.json" >&2; fi
   return "$status"
 }
 
-# The client names the second in the store, once the leader has seen the last run's workers go.
+run() {
+  draft "${1:?name a key}" "${@:2}"
+  submit "$1"
+}
+
+# The hosts of a close agree through marks in the store. The client's holds the id of its try, a word and a Unix time.
+put_mark() { s3 -f -o /dev/null -X PUT -d "$2" "$marks/$1"; }
+hear() { read -r try word at < <(s3 -f "$marks/client" && echo) && [[ $word == "$1" || $word == failed ]]; }
+tell() { put_mark client "$try $1 ${2:-$EPOCHSECONDS}"; }
+
+# The client keeps renewing its call, so one from before this step is an earlier try's.
+is_called() { hear stop && ((at > began)); }
+is_started() { hear start && [[ $try == "$called" ]]; }
+
+# Workers stop only for a client that is ready, and start again whatever becomes of it.
+close_on_worker() {
+  local began=$EPOCHSECONDS try word at called
+  insist "no client has called, so the workers were left alone" is_called
+  [[ $word == stop ]] || fail "the client gave up, so the workers were left alone"
+  called=$try
+  trap start EXIT
+  stop worker
+  rm -rf "$dir"/worker-*
+  insist "the store does not take this host's mark" put_mark "stopped-$index" "$called"
+  insist "the client has not named the start" is_started
+  [[ $word == start ]] || fail "the client gave up"
+  sleep_until "$at"
+  trap - EXIT
+  start
+}
+
+have_stopped() {
+  local line
+  tell stop || return
+  while read -r line; do
+    [[ $(s3 -f "$marks/stopped-$line") == "$try" ]] || return
+  done < <(awk '{ for (i = 2; i <= NF; i++) if ($i == "worker") print NR - 1 }' "$hosts")
+}
+
+close_on_client() {
+  local key=$1 at
+  try=$EPOCHREALTIME
+  trap 'tell failed || true' EXIT
+  draft "$@"
+  # shellcheck disable=SC2016 # The variable is jq's.
+  jq -e --arg key "$key" 'all(.runs[]; .key != $key)' <<<"$cluster_status" >/dev/null || fail "the key $key has had its run, so take another"
+  insist "another run is still under way" status_says 'all(.runs[]; .state | IN("queued", "running", "committed") | not)'
+  insist "not every worker's host has stopped its workers" have_stopped
+  insist "the leader still sees a worker" status_says 'all(.workers[]; .alive | not)'
+  traffic >"$dir/runs/$key.traffic" || : >"$dir/runs/$key.traffic"
+  at=${NIGHT_START:-$((EPOCHSECONDS + 3))}
+  insist "the store does not take the start" tell start "$at"
+  ((EPOCHSECONDS + 1 < at)) || fail "it is too late to start at $at"
+  trap - EXIT
+  submit "$key" "$at"
+}
+
 close() {
-  local mark=${gateways[0]}/$bucket/starts/${1:?name a key} at status=0
+  marks=${gateways[0]}/$bucket/closes/$api_port/${1:?name a key}
   if is worker; then
-    stop samples
-    stop worker
-    rm -rf "$dir"/worker-*
-    until at=$(s3 -f "$mark"); do
-      ((SECONDS < 180)) || fail "no client named the start"
-      sleep 0.2
-    done
-    sleep_until "$at"
-    start
+    close_on_worker
   elif is client; then
-    until ask_leader /v1/status | jq -e 'all(.workers[]; .alive | not)' >/dev/null; do sleep 1; done
-    count_files >/dev/null
-    at=$((EPOCHSECONDS + 4))
-    s3 -f -X PUT -d "$at" "$mark"
-    start_at=$at run "$@" || status=$?
+    close_on_client "$@"
   fi
-  return "$status"
 }
 
 report() {

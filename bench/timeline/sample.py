@@ -1,16 +1,19 @@
 """Prints what this Linux machine is doing, as a line of JSON every half second, until it is ended.
 
-With a worker's process and log it also records where that worker's slots stand. It asks the JVM
-for its threads with SIGQUIT, and reads the answer from the log.
+With the files of a worker's process id and log, it also records where that worker's slots stand.
+It asks the JVM for its threads with SIGQUIT, and reads the answer from the log. Workers may come
+and go meanwhile.
 """
 
 import argparse
+import itertools
 import json
 import os
 import re
 import signal
 import time
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 from typing import TextIO
 
@@ -64,25 +67,33 @@ def slots(log: TextIO) -> Counter[str]:
     return found
 
 
+def takes_dumps(pid: int) -> bool:
+    """Until a JVM has started, the signal would end it."""
+    caught = next(line[1] for line in fields(f"/proc/{pid}/status") if line[0] == "SigCgt")
+    is_java = Path(f"/proc/{pid}/exe").resolve().name == "java"
+    return is_java and bool(int(caught, 16) >> (signal.SIGQUIT - 1) & 1)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--worker", type=int, metavar="PID")
+    parser.add_argument("--worker", type=Path, metavar="PID_FILE")
     parser.add_argument("--log", type=Path)
     options = parser.parse_args()
-    log = options.log.open(errors="replace") if options.worker else None
-    if log:
-        log.seek(0, os.SEEK_END)
-    turn = 0
-    while True:
+    log = options.log.open("a+", errors="replace") if options.worker else None
+    ticks: dict[int, int] = {}
+    for turn in itertools.count():
         line: dict[str, object] = {"time": time.time(), **counters()}
         if log:
-            line["worker"] = process_ticks(options.worker)
+            # There is no worker between two closes, or after a fault.
+            with suppress(OSError, ValueError):
+                pid = int(options.worker.read_text())
+                ticks[pid] = process_ticks(pid)
+                if turn % PERIODS_TO_A_DUMP and takes_dumps(pid):
+                    os.kill(pid, signal.SIGQUIT)
+            line["worker"] = sum(ticks.values())
             if turn % PERIODS_TO_A_DUMP == 0:
                 line["slots"] = slots(log)
-            elif Path(f"/proc/{options.worker}/exe").resolve().name == "java":
-                os.kill(options.worker, signal.SIGQUIT)
         print(json.dumps(line), flush=True)
-        turn += 1
         time.sleep(PERIOD_SECONDS)
 
 
