@@ -55,9 +55,10 @@ public final class Scrubber {
     /** By id, how the files of the damaged runs looked before their last check. */
     private final Map<String, List<Optional<FileVersion>>> damaged = new HashMap<>();
 
+    private final Patience patience = new Patience(PATIENCE, System::nanoTime);
+
     private long nextLookNanos = System.nanoTime();
     private long busyNanos = System.nanoTime();
-    private long quietNanos = busyNanos;
     private long withoutRunsNanos = busyNanos;
     private long lastSpellNanos;
     private long waveNanos = busyNanos;
@@ -134,14 +135,14 @@ public final class Scrubber {
     private long dueMillisOf(Run run, LedgerView view) {
         long due = view.checkOf(run.id())
                 .map(last -> last.atMillis() + (last.isSound() ? INTERVAL : SOONER).toMillis())
-                .orElse(isOutOfPatience() ? run.admittedAtMillis() : 0);
+                .orElse(patience.isOver() ? run.admittedAtMillis() : 0);
         Long failed = failedAtMillis.get(run.id());
         return failed == null ? due : Math.max(due, failed + SOONER.toMillis());
     }
 
     private void awaitTurn() {
         Duration wave = Duration.ofNanos(System.nanoTime() - waveNanos);
-        if (isOutOfPatience()) {
+        if (patience.isOver()) {
             var _ = majority.changes()
                     .await(Collections.min(List.of(wave.multipliedBy(RESTS_A_WAVE), PATIENCE)), publisher::isClosed);
         }
@@ -157,9 +158,12 @@ public final class Scrubber {
             boolean isQuiet = System.nanoTime() - busyNanos
                     >= Math.clamp(lastSpellNanos, LEAST_QUIET.toNanos(), MOST_QUIET.toNanos());
             if (isQuiet) {
-                quietNanos = System.nanoTime();
+                patience.noteQuiet();
             }
-            if (isQuiet || (isOutOfPatience() && canRead())) {
+            if (!hasWorkers.getAsBoolean()) {
+                patience.noteNoWorkers();
+            }
+            if (isQuiet || (patience.isOver() && canRead())) {
                 waveNanos = System.nanoTime();
                 return;
             }
@@ -175,10 +179,6 @@ public final class Scrubber {
             busyNanos = System.nanoTime();
         }
         waveNanos = System.nanoTime();
-    }
-
-    private boolean isOutOfPatience() {
-        return System.nanoTime() - quietNanos > PATIENCE.toNanos();
     }
 
     private boolean isBusy() {
