@@ -33,7 +33,7 @@ public final class Prefetch implements AutoCloseable {
     public Prefetch(List<List<ByteRange>> steps, long fileBytes, Window window, Function<ByteRange, Download> store) {
         this.window = window;
         List<Turn> turns = new ArrayList<>();
-        for (Requests.Run run : Requests.of(steps, fileBytes, window.bytes(), window.heldBytes())) {
+        for (Requests.Run run : Requests.of(steps, fileBytes, window.bytes(), window.heldBytes(), window.scans())) {
             Lane lane = new Lane(run.step(), new TreeMap<>(), run.streamed());
             long start = run.blocks().getFirst().start();
             double length = run.blocks().getLast().end() - start;

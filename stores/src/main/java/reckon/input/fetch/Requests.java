@@ -11,7 +11,10 @@ final class Requests {
     /** S3 serves 5,500 requests a second under a prefix. A larger one would leave too few under way. */
     private static final long BLOCK_BYTES = 16 << 20;
 
-    /** For what is needed at once, so that more connections bring it. */
+    /**
+     * For what is needed at once, so that more connections bring it. Scans that fetch side by side have those connections
+     * between them, so each takes a block as many times as large: see journal/late-files.md.
+     */
     private static final long FIRST_BLOCK_BYTES = 1 << 20;
 
     /** A block may be larger by this part of what is read before it, since a reader is faster than one connection. */
@@ -33,21 +36,24 @@ final class Requests {
 
     private final long fileBytes;
     private final long partBytes;
+    private final long firstBlockBytes;
     private final List<Run> runs = new ArrayList<>();
     private long aheadBytes;
 
-    private Requests(long fileBytes, long windowBytes, long aheadBytes) {
+    private Requests(long fileBytes, long windowBytes, long aheadBytes, int scans) {
         this.fileBytes = fileBytes;
         this.aheadBytes = aheadBytes;
+        firstBlockBytes = scans * FIRST_BLOCK_BYTES;
         partBytes = Math.max(LEAST_BLOCK_BYTES, windowBytes / PARTS);
     }
 
     /**
      * @param steps are read in this order, and the ranges of each side by side
      * @param aheadBytes what the reader has to read before the first
+     * @param scans how many share the link, with this one
      */
-    static List<Run> of(List<List<ByteRange>> steps, long fileBytes, long windowBytes, long aheadBytes) {
-        Requests requests = new Requests(fileBytes, windowBytes, aheadBytes);
+    static List<Run> of(List<List<ByteRange>> steps, long fileBytes, long windowBytes, long aheadBytes, int scans) {
+        Requests requests = new Requests(fileBytes, windowBytes, aheadBytes, scans);
         List<List<ByteRange>> joined = joined(steps, Math.min(BLOCK_BYTES, requests.partBytes));
         for (int step = 0; step < joined.size(); step++) {
             requests.add(step, joined.get(step));
@@ -76,7 +82,7 @@ final class Requests {
         List<ByteRange> blocks = new ArrayList<>();
         for (long at = range.start(); at < range.end(); at = blocks.getLast().end()) {
             long before = aheadBytes + (streamed ? at - range.start() : 0);
-            long count = Math.ceilDiv(range.end() - at, Math.min(mostBytes, FIRST_BLOCK_BYTES + before / GROWTH));
+            long count = Math.ceilDiv(range.end() - at, Math.min(mostBytes, firstBlockBytes + before / GROWTH));
             blocks.add(new ByteRange(at, at + (range.end() - at) / count));
         }
         if (!blocks.isEmpty()) {

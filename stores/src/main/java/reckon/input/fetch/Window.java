@@ -27,7 +27,12 @@ public final class Window {
     }
 
     public long bytes() {
-        return Math.min(mostBytes, PROCESS_BYTES / Math.max(1, FETCHING.get() + (heldBytes == 0 ? 1 : 0)));
+        return Math.min(mostBytes, PROCESS_BYTES / scans());
+    }
+
+    /** Those of the process that are fetching, with this one. */
+    int scans() {
+        return Math.max(1, FETCHING.get() + (heldBytes == 0 ? 1 : 0));
     }
 
     long heldBytes() {
