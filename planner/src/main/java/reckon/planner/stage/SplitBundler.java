@@ -164,8 +164,7 @@ final class SplitBundler {
         Map<Integer, List<Split>> tasks = new TreeMap<>();
         double start = 0;
         for (int file : group) {
-            // Parts that are read from different copies have to be compared before the commit.
-            boolean whole = files.get(file).holders().size() > 1 && seconds(files.get(file)) <= taskSeconds / 2;
+            boolean whole = staysWhole(files.get(file), taskSeconds);
             int pieces = whole ? 1 : files.get(file).pieces();
             double pieceSeconds = seconds(files.get(file)) / pieces;
             for (int first = 0; first < pieces; ) {
@@ -179,6 +178,16 @@ final class SplitBundler {
             start += pieces * pieceSeconds;
         }
         return List.copyOf(tasks.values());
+    }
+
+    /**
+     * Parts that are read from different copies have to be compared before the commit. Beside stored rows a task has only a
+     * file or two, so each cut would add much to its footers and requests.
+     */
+    private boolean staysWhole(Source.PinnedFile file, double taskSeconds) {
+        return stored.isEmpty()
+                ? file.holders().size() > 1 && seconds(file) <= taskSeconds / 2
+                : seconds(file) <= taskSeconds;
     }
 
     private double seconds(Source.PinnedFile file) {

@@ -101,6 +101,28 @@ class SplitBundlerTest {
     }
 
     @Test
+    void besideStoredRowsOnlyAFileThatIsLargerThanATasksShareIsCut() {
+        List<Source.PinnedFile> files = IntStream.range(0, 900)
+                .mapToObj(file -> file(file == 0 ? 40 : 2 + file % 3, List.of()))
+                .toList();
+        List<ShelfHints.Lot> lots = IntStream.range(0, 900)
+                .mapToObj(file -> file % 10 == 0
+                        ? new ShelfHints.Lot(List.of(), 0, 0)
+                        : new ShelfHints.Lot(List.of("evening"), 100_000, 2_000))
+                .toList();
+        Source source = source(files).withHints(ShelfHints.of(lots, new TreeMap<>()));
+
+        List<List<Split>> late = Lists.map(
+                new SplitBundler(source, 32).bundle(40), task -> Lists.filter(task, split -> split.file() % 10 == 0));
+
+        assertThat(late.stream().flatMap(List::stream).filter(split -> split.file() > 0))
+                .containsExactlyElementsOf(IntStream.range(1, 90)
+                        .mapToObj(place -> new Split(place * 10, 0, 2 + place % 3))
+                        .toList());
+        assertThat(late).allMatch(task -> pieces(task.stream()).size() <= 12);
+    }
+
+    @Test
     void aSampleTakesAStoredEntryWhole() {
         ShelfHints hints = ShelfHints.of(
                 List.of(new ShelfHints.Lot(List.of("a"), 100, 10), new ShelfHints.Lot(List.of(), 0, 0)),
