@@ -24,7 +24,8 @@ SLOT = re.compile(
     r'^"task-(?:early-)?\d+".*\n\s+java\.lang\.Thread\.State: (\w+).*\n((?:\t.*\n)*)', re.M
 )
 SLOT_THREAD = re.compile(r'^"task-\d+"', re.M)
-OUR_CLASS = re.compile(r"\tat reckon\.(?:[a-z0-9]+\.)*([A-Z]\w*)")
+# Parallel only waits for its caller, who says more.
+OUR_CLASS = re.compile(r"\tat reckon\.(?:[a-z0-9]+\.)*(?!Parallel\b)([A-Z]\w*)")
 
 
 def fields(path: str) -> list[list[str]]:

@@ -2,10 +2,12 @@
 
 It takes what `deploy/night.sh` left: RUN.json and RUN.timeline, and each host's samples in a file
 that has the host's name. A stage is shown if it took a hundredth of the slots' work or of the time.
+A second table goes by the clock: stages overlap, and a new leader knows only its own attempts.
 """
 
 import argparse
 import json
+import math
 import statistics
 from collections import Counter, defaultdict
 from dataclasses import dataclass
@@ -16,10 +18,11 @@ from typing import Any
 Sample = dict[str, Any]
 TICKS = ("user", "system", "idle", "disk_wait", "stolen")
 LEAST_SHARE = 0.01
+PERIOD_SECONDS = 4
 HEADER = """\
 | Phase | From, s | Half, 90% and all machines done | Tasks; median and slowest 1%, s \
 | Workers' cores: Reckon, other, stolen, on disk, idle | MB/s a worker: in, out, disk \
-| Slots | Store's cores busy: mean, most | The last machine |
+| Slots | Store: cores busy (mean, most), net MB/s out | The last machine |
 |---|---|---|---|---|---|---|---|---|"""
 
 
@@ -59,7 +62,10 @@ def usage(workers: list[list[Sample]], others: list[list[Sample]], start: float,
         for sample in samples:
             if start <= sample["time"] <= end:
                 slots.update(sample.get("slots", {}))
-    stores = [busy(growth(samples, start, end)) for samples in others] or [0]
+    served = [growth(samples, start, end) for samples in others]
+    stores = [busy(it) for it in served] or [0]
+    # What its hosts send each other cancels out. This tells a stage's reads from its exchange.
+    from_store = sum((it["sent"] - it["received"]) / max(0.1, it["time"]) for it in served)
     return " | ".join(
         [
             ", ".join(f"{part / ticks:.0%}" for part in cores),
@@ -67,7 +73,7 @@ def usage(workers: list[list[Sample]], others: list[list[Sample]], start: float,
             ", ".join(
                 f"{name} {count / slots.total():.0%}" for name, count in (+slots).most_common(4)
             ),
-            f"{statistics.mean(stores):.0%}, {max(stores):.0%}",
+            f"{statistics.mean(stores):.0%}, {max(stores):.0%}; {from_store / 1e6:.0f}",
         ]
     )
 
@@ -127,6 +133,11 @@ def main() -> None:
         )
     closing = usage(workers, stores, zero + last, zero + run["seconds"])
     print(f"| Commit | {last:.1f} | {run['seconds']:.1f} | | {closing} | |")
+
+    print("\n| From, s | Workers' cores | MB/s a worker | Slots | Store |\n|---|---|---|---|---|")
+    for second in range(0, math.ceil(run["seconds"]), PERIOD_SECONDS):
+        period = (zero + second, zero + min(second + PERIOD_SECONDS, run["seconds"]))
+        print(f"| {second} | {usage(workers, stores, *period)} |")
 
 
 if __name__ == "__main__":
