@@ -87,6 +87,8 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Why the cached night became slower](cached-night-of-0.17.0.md)
 - [Large workers, rooflines and many files on a quiet machine](targets-of-a-bucket.md)
 - [A slot's next task fetches while it computes](fetching-ahead.md)
+- [Late files in few, large requests](late-files.md)
+- [The bytes that a close read beyond its own count](bytes-beyond-the-count.md)
 
 ## Scans and operators
 
