@@ -1,5 +1,7 @@
 # Rows stored by partition, and an early dedup: not built
 
+Release 0.20.0 [built the last layout below](slices.md), in a form that answers its objections.
+
 ## The problem
 
 At full size, the scan, the first exchange and the dedup are [51 of a close's 72 s](where-the-time-goes.md). If stored rows lay by partition, the dedup's tasks could fetch them, and the first exchange would vanish.

@@ -36,7 +36,7 @@ Its blocks are tiny, so any worker can take it, and it is sent ahead and fetches
 **A miss** before the scan task has run costs that task its files, as it always did. But a slice that is damaged, or deleted between the scan and its reader, stands for rows of 1,800 files. The reader then deletes the bundle and fails, and on a second such failure the run starts again without references.
 So the cost is at most the time so far and one ordinary close. To let the reader scan those files itself would have been local for a flipped bit, but a deleted shelf would have had 512 tasks read the whole night each. An outage of the store holds the task, as it does any other.
 
-**Stripes.** A store keeps an object on a few of its machines, and every task reads every lot. With 48 objects on 16 sets of drives, the busiest set would serve about 2.2 times the mean (arithmetic). So in a bucket a large bundle is stored as objects of 32 MB (`StripedObjects`), which also lets its upload use four connections. That was not timed alone.
+**Stripes.** A store keeps an object on a few of its machines, and every task reads every lot. With 48 objects on 16 sets of drives, the busiest set would serve about 2.2 times the mean (arithmetic). So in a bucket a large bundle is stored as objects of 64 MB (`StripedObjects`), which also lets its upload use four connections. That was not timed alone.
 
 ## Measured on one machine
 

@@ -11,12 +11,14 @@ import java.util.function.LongConsumer;
 
 /** Fetches entries ahead of one reader. It needs no closing: what is under way ends by itself. */
 final class EntryReader implements Iterator<Optional<byte[]>> {
-    private static final int RANGE_BYTES = 2 << 20;
     private static final int GAP_BYTES = 64 << 10;
     /** A sixteenth of the heap, if every core has a task and its next. */
     private static final long AHEAD_BYTES = Math.min(
             64 << 20,
             Runtime.getRuntime().maxMemory() / 32 / Runtime.getRuntime().availableProcessors());
+
+    /** A store reads whole stripes of a megabyte or so, and thus serves large ranges at half of the cost for each byte. */
+    private static final int RANGE_BYTES = Math.clamp(AHEAD_BYTES / 8, 2 << 20, 8 << 20);
 
     private static final int MOST_REQUESTS = 32;
 

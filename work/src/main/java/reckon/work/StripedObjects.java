@@ -22,7 +22,7 @@ import reckon.plan.ReckonException;
  * <p>The last stripe has the bundle's own name, and is written last and deleted first. The others lie beside the group.
  */
 record StripedObjects(ShelfObjects objects, int stripeBytes) implements ShelfObjects {
-    static final int USUAL_BYTES = 32 << 20;
+    static final int USUAL_BYTES = 64 << 20;
 
     private static final String BESIDE = ".stripes/";
     private static final int AT_ONCE = 4;
