@@ -37,18 +37,23 @@ class LostFractionsTest {
                 "SELECT round(gross::DOUBLE, 2) AS x FROM o",
                 "SELECT unnest([gross::DOUBLE]) AS x FROM o",
                 "SELECT fsum(gross) AS x FROM o",
-                "SELECT product(gross) AS x FROM o",
-                "SELECT {price: round(gross / 1, 2), weight: sqrt(id)}.price AS x FROM o",
-                "SELECT gross * 3 * f AS x FROM o, repeat(1 / 3, 1) r(f)"
+                "SELECT {price: round(gross / 1, 2), weight: sqrt(id)}.price AS x FROM o"
             })
-    void aBillFromExactNumbersIsExactOrRefused(String price) {
+    void aBillFromExactNumbersIsExact(String price) {
         String tax = "CREATE TABLE t AS SELECT round(x - x / 1.2, 2)::DECIMAL(9, 2) FROM (" + price + ")";
         Path output = engine.run(BILL + tax, InProcess.OPTIONS).output();
         var rows = RunningCluster.rows("FROM '" + output + "/t/*.parquet'");
-        assertThat(rows).hasSize(1);
-        ExpectedToFail.because(
-                "an exact number is taken for a true DOUBLE",
-                () -> assertThat(rows.toString()).contains("1.68"));
+        assertThat(rows).containsExactly("1.68");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT product(gross) AS x FROM o", "SELECT gross * 3 * f AS x FROM o, repeat(1 / 3, 1) r(f)"})
+    void aBillWhoseFractionIsLostIsRefused(String price) {
+        String tax = "CREATE TABLE t AS SELECT round(%s - %1$s / 1.2, 2)::DECIMAL(9, 2) FROM (" + price + ")";
+        assertThatCode(() -> engine.plan(BILL + tax.formatted("x"), InProcess.OPTIONS))
+                .hasMessageContaining("inexact(x)");
+        assertThatCode(() -> engine.run(BILL + tax.formatted("inexact(x)"), InProcess.OPTIONS))
+                .doesNotThrowAnyException();
     }
 
     @ParameterizedTest

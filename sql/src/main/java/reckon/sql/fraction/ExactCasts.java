@@ -37,7 +37,18 @@ record ExactCasts(ExactValues values) {
                             origin,
                             false);
         }
-        return Value.of(plain, to.isFloatingPoint() || origin == Origin.GIVEN ? Origin.MEASURED : origin);
+        boolean isTrue = to.isFloatingPoint() || (origin == Origin.GIVEN && !keepsDigits(from, to));
+        return Value.of(plain, isTrue ? Origin.MEASURED : origin);
+    }
+
+    /** Whether each DOUBLE that it gives was a number. One that is read from a text is a true one, as in a file. */
+    private static boolean keepsDigits(Type from, Type to) {
+        if (to.isFloatingPoint()) {
+            return to.equals(Type.DOUBLE) && (from.equals(to) || Formula.isExact(from));
+        }
+        Iterator<Type> sources = from.children().iterator();
+        return !Origin.appliesTo(to)
+                || to.children().stream().allMatch(child -> sources.hasNext() && keepsDigits(sources.next(), child));
     }
 
     static boolean hasExact(Type type) {

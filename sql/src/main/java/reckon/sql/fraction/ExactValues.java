@@ -224,17 +224,18 @@ public record ExactValues(Function<Column, Value> columns, Use.Listener listener
                                 ? Formula.of(0)
                                 : arguments.getLast().formula());
         if (origin == Origin.GIVEN) {
-            // DuckDB has no ceil of an integer but that of its DOUBLE. Any other was cast by its author.
-            return value.formula().isInteger()
-                    ? new Value(plain, Origin.ROUNDED, rounded)
-                    : Value.of(plain, Origin.MEASURED);
+            // The rounding of a DOUBLE forgives the error of one cast.
+            return new Value(plain, value.formula().isInteger() ? Origin.ROUNDED : Origin.GIVEN, rounded);
         }
         if (origin != Origin.MEASURED) {
             listener.used(Use.ROUNDED, origin, origin.hasFraction());
         }
-        return origin.hasFraction()
-                ? new Value(rounded.nearest(), origin == Origin.MIXED ? origin : Origin.ROUNDED, rounded)
-                : Value.of(plain, Origin.MEASURED);
+        return switch (origin) {
+            case LOST, MEASURED -> Value.of(plain, Origin.MEASURED);
+            case MIXED -> new Value(rounded.nearest(), origin, rounded);
+            case GIVEN, UNDIVIDED -> new Value(rounded.nearest(), Origin.GIVEN, rounded);
+            case ROUNDED, RATIO, COMPUTED -> new Value(rounded.nearest(), Origin.ROUNDED, rounded);
+        };
     }
 
     private Value arithmetic(String function, Expr plain, List<Value> arguments) {
@@ -255,8 +256,10 @@ public record ExactValues(Function<Column, Value> columns, Use.Listener listener
             return others().unknown(function, plain, arguments);
         }
         Origin origin = Origin.computed(origins(arguments));
-        if (origin == Origin.GIVEN && word.startsWith("/")) {
+        if (origin.compareTo(Origin.UNDIVIDED) <= 0 && word.startsWith("/")) {
             origin = operands.stream().allMatch(Formula::isInteger) ? Origin.RATIO : Origin.COMPUTED;
+        } else if (origin == Origin.GIVEN && !operands.stream().allMatch(Formula::hasOnlyIntegers)) {
+            origin = Origin.UNDIVIDED;
         }
         return known(plain, origin, Formula.step(word, operands));
     }

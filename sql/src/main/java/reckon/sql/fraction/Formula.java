@@ -53,6 +53,11 @@ record Formula(String words, List<Expr> operands) {
         return isOperand() && isExact(type) && type.scale() == 0;
     }
 
+    /** Whether its operands are all of such types. */
+    boolean hasOnlyIntegers() {
+        return operands.stream().allMatch(operand -> of(operand).isInteger());
+    }
+
     Expr nearest() {
         return run(ExactFunctions.DOUBLE, Type.DOUBLE);
     }

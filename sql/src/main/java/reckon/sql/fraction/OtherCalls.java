@@ -22,30 +22,34 @@ public record OtherCalls(ExactValues values) {
             Pattern.compile("min|max|least|greatest|mode|histogram|.*(sort|distinct|grade_up)");
 
     private static final String QUOTIENT_BODY = "/* quotient */";
+    private static final String UNDIVIDED_BODY = "/* sum or product */";
+    private static final String KEEPING_BODY = "/* keeps digits */";
     private static final String ROUNDED_BODY = "/* rounded */";
     private static final String USING_BODY = "/* uses a formula */";
     private static final String COMPUTING_BODY = "/* gives a formula */";
 
+    /** Stands for the arguments of a lambda that gives a formula of exact numbers. */
+    private static final List<Value> LOST = List.of(Value.of(new Expr.Literal(Type.DOUBLE, null), Origin.LOST));
+
     Value template(Expr.Template template) {
         List<Value> arguments = Lists.map(template.arguments(), values::of);
         Expr plain = ExactValues.with(template, Lists.map(arguments, Value::expr));
-        List<Origin> origins = ExactValues.origins(arguments);
         if (arguments.isEmpty()) {
             // A lambda's parameter or capture. Its origin counts where the lambda is called.
             return Value.of(plain, Origin.MEASURED);
         }
-        // A body takes its DOUBLEs for true ones. These are rounded quotients, or what list_reduce has made of exact
-        // numbers.
-        Origin worst = Origin.computed(origins);
-        if (worst == Origin.COMPUTED
-                || (worst == Origin.GIVEN && functionOf(template).endsWith("reduce"))) {
-            if (has(template, USING_BODY)) {
-                values.listener().used(Use.ROUNDED, Origin.LOST, false);
-            }
-            origins = has(template, COMPUTING_BODY) ? List.of(Origin.LOST) : origins;
+        // A body takes its DOUBLEs for true ones. Unless the call is given one, they are exact numbers.
+        Origin worst = Origin.computed(ExactValues.origins(arguments));
+        if (worst != Origin.MEASURED && has(template, USING_BODY)) {
+            values.listener().used(Use.ROUNDED, Origin.LOST, false);
         }
-        if (has(template, ROUNDED_BODY) && Origin.computed(origins) == Origin.GIVEN && !has(template, QUOTIENT_BODY)) {
-            return Value.of(plain, Origin.ROUNDED);
+        boolean givesFormula = has(template, QUOTIENT_BODY)
+                || has(template, UNDIVIDED_BODY)
+                || (worst != Origin.MEASURED && has(template, COMPUTING_BODY));
+        if (worst == Origin.GIVEN && !givesFormula && has(template, "lambda ")) {
+            boolean keepsDigits = has(template, KEEPING_BODY) || functionOf(template).endsWith("filter");
+            return Value.of(
+                    plain, has(template, ROUNDED_BODY) ? Origin.ROUNDED : keepsDigits ? worst : Origin.MEASURED);
         }
         if (has(template, "lambda ")) {
             // The lambda may round what it is given, whatever the type of its result.
@@ -54,12 +58,11 @@ public record OtherCalls(ExactValues values) {
                             || ExactCasts.hasExact(template.type());
             for (Value given :
                     Lists.filter(arguments, argument -> argument.origin().isQuotient())) {
-                values.listener()
-                        .used(rounds && given.hasFraction() ? Use.ACROSS_A_LAMBDA : Use.ROUNDED, given.origin(), false);
+                boolean isAcross = rounds && given.hasFraction() && given.origin() != Origin.UNDIVIDED;
+                values.listener().used(isAcross ? Use.ACROSS_A_LAMBDA : Use.ROUNDED, given.origin(), false);
             }
         }
-        origins = has(template, QUOTIENT_BODY) ? List.of(Origin.LOST) : origins;
-        return Value.of(plain, resultOf(functionOf(template), origins, template.type()));
+        return Value.of(plain, resultOf(functionOf(template), givesFormula ? LOST : arguments, template.type()));
     }
 
     /** A template starts with the quoted name of its function, unless it is a slice. */
@@ -86,6 +89,9 @@ public record OtherCalls(ExactValues values) {
      * @param isExact whether every use of a quotient in the body has its fraction
      */
     public static String remarkOn(Value body, boolean isExact) {
+        if (body.origin() == Origin.UNDIVIDED && isExact) {
+            return UNDIVIDED_BODY;
+        }
         return body.origin().isQuotient() || !isExact
                 ? QUOTIENT_BODY
                 : body.origin() == Origin.ROUNDED ? ROUNDED_BODY : "";
@@ -96,8 +102,11 @@ public record OtherCalls(ExactValues values) {
         List<Origin> ofTrue = new ArrayList<>();
         List<Origin> ofRounded = new ArrayList<>();
         boolean givesQuotient = originOf(body, Origin.MEASURED, ofTrue).isQuotient();
-        boolean givesFormula = originOf(body, Origin.ROUNDED, ofRounded).isQuotient() && !givesQuotient;
-        return (ofRounded.size() > ofTrue.size() ? USING_BODY : "") + (givesFormula ? COMPUTING_BODY : "");
+        Origin result = originOf(body, Origin.ROUNDED, ofRounded);
+        boolean keepsDigits = Origin.appliesTo(body.type()) && result.compareTo(Origin.ROUNDED) <= 0;
+        return (ofRounded.size() > ofTrue.size() ? USING_BODY : "")
+                + (result.isQuotient() && !givesQuotient ? COMPUTING_BODY : "")
+                + (keepsDigits ? KEEPING_BODY : "");
     }
 
     /** @param used gets the quotients that the body rounds, compares or prints */
@@ -119,11 +128,12 @@ public record OtherCalls(ExactValues values) {
     }
 
     Value unknown(String function, Expr plain, List<Value> arguments) {
-        return Value.of(plain, resultOf(function, ExactValues.origins(arguments), plain.type()));
+        return Value.of(plain, resultOf(function, arguments, plain.type()));
     }
 
     /** Of a function that carries no fraction. */
-    Origin resultOf(String function, List<Origin> arguments, Type result) {
+    Origin resultOf(String function, List<Value> given, Type result) {
+        List<Origin> arguments = ExactValues.origins(given);
         if (Origin.appliesTo(result)) {
             if (!result.isFloatingPoint() && COMPARING.matcher(function).matches()) {
                 comparesInexactly(arguments);
@@ -131,7 +141,7 @@ public record OtherCalls(ExactValues values) {
             if (function.equals("even") && arguments.getFirst().isQuotient()) {
                 values.listener().used(Use.ROUNDED, arguments.getFirst(), false);
             }
-            return Origin.after(function, arguments);
+            return Origin.after(function, given);
         }
         if (!BLIND.contains(function)) {
             arguments.stream()

@@ -49,7 +49,7 @@ public final class TwinCalls {
                 PICKS.contains(function) || function.contains("quantile") ? picked(function, arguments) : arguments;
         List<Origin> origins = ExactValues.origins(taken);
         if (!result.equals(Type.DOUBLE) || taken.isEmpty()) {
-            return values.others().resultOf(function, origins, result);
+            return values.others().resultOf(function, taken, result);
         }
         if (PICKS.contains(function)) {
             return Origin.chosen(origins, result);
@@ -59,17 +59,21 @@ public final class TwinCalls {
             return Origin.GIVEN;
         }
         if (!isTotal(function)) {
-            return values.others().resultOf(function, origins, result);
+            return values.others().resultOf(function, taken, result);
         }
         Origin origin = Origin.computed(origins);
-        if (origin == Origin.GIVEN && !function.equals("sum")) {
-            return taken.getFirst().hasFraction() ? Origin.COMPUTED : Origin.RATIO;
+        if (origin.compareTo(Origin.UNDIVIDED) > 0) {
+            return origin;
         }
-        return origin;
+        return isSum(function) ? Origin.UNDIVIDED : taken.getFirst().hasFraction() ? Origin.COMPUTED : Origin.RATIO;
     }
 
     private static boolean isTotal(String function) {
-        return function.matches("sum|avg|mean");
+        return isSum(function) || function.matches("avg|favg|mean");
+    }
+
+    private static boolean isSum(String function) {
+        return function.matches("sum|fsum|kahan_sum|sumkahan");
     }
 
     private static boolean isOrderedByLast(String function, List<Value> arguments) {
@@ -191,6 +195,9 @@ public final class TwinCalls {
                 || !origin.hasFraction()
                 || !(isTotal(function) || PICKS.contains(function))) {
             columns.declare(call.result(), origin);
+            if (function.matches("count|count_star")) {
+                columns.declareNarrow(call.result());
+            }
             return List.of(call);
         }
         List<AggregateCall> calls = new ArrayList<>(List.of(call));
@@ -214,7 +221,7 @@ public final class TwinCalls {
 
     private Formula total(AggregateCall call, Value value, List<AggregateCall> calls) {
         Type type = value.expr().type();
-        String word = call.function().equals("sum") ? "sum" : "avg";
+        String word = isSum(call.function()) ? "sum" : "avg";
         if (!value.hasFraction() && (type.scale() <= MOST_SUMMED_DECIMALS || call.distinct())) {
             return beside(call, "sum", Average.sumOf(type), value.expr(), calls)
                     .then("/", beside(call, "count", Type.BIGINT, value.expr(), calls));

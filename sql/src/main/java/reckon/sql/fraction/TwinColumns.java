@@ -23,6 +23,7 @@ final class TwinColumns {
     private final UnaryOperator<Expr> fold;
     private final ExactValues values;
     private final Map<Column, Value> known = new HashMap<>();
+    private final Set<Column> narrow = new HashSet<>();
     private final Set<Column> added = new HashSet<>();
 
     /** @param fold computes what is constant in an expression, and has waited for its fraction to be read */
@@ -92,8 +93,33 @@ final class TwinColumns {
         return twin;
     }
 
+    void declareNarrow(Column column) {
+        narrow.add(column);
+    }
+
+    /** Whether it is an integer that a DOUBLE is sure to hold, as a count is, or is divided from such. */
+    boolean isNarrow(Expr expr) {
+        if (expr instanceof Expr.Cast cast && cast.to().equals(Type.DOUBLE)) {
+            return isNarrow(cast.input());
+        }
+        if (expr instanceof Expr.Call call && call.function().equals("/")) {
+            return call.arguments().stream().allMatch(this::isNarrow);
+        }
+        return (expr instanceof Expr.Literal literal && String.valueOf(literal.text()).matches("-?\\d{1,15}(\\.0)?"))
+                || (expr instanceof Expr.Ref ref && narrow.contains(ref.column()))
+                || expr.type().kind().name().matches("U?(TINYINT|SMALLINT|INTEGER)");
+    }
+
+    /** Whether equal fractions are sure to have equal DOUBLEs in it, though it is a quotient. */
+    boolean sortsAsItIs(Column column) {
+        return of(column).origin() == Origin.RATIO && narrow.contains(column);
+    }
+
     /** @return the twin's assignment, if it gets one */
     List<Assignment> define(Column column, Value value) {
+        if (isNarrow(value.expr())) {
+            declareNarrow(column);
+        }
         if (!value.hasFraction() || value.expr().makesChoice()) {
             // A twin would draw anew.
             declare(column, value.origin());
@@ -151,7 +177,7 @@ final class TwinColumns {
 
         /** What they are sorted by. */
         Column sortKey(Column column) {
-            return of(column).origin() == Origin.RATIO ? current(column) : key(column);
+            return sortsAsItIs(column) ? current(column) : key(column);
         }
 
         List<SortKey> order(List<SortKey> order) {

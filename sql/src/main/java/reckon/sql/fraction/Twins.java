@@ -59,8 +59,8 @@ public final class Twins {
     public List<SortKey> current(List<SortKey> order) {
         return TwinColumns.sorted(
                 order,
-                column -> originOf(column) == Origin.COMPUTED
-                        ? columns.twinOf(column).orElseThrow()
+                column -> originOf(column).isQuotient() && originOf(column) != Origin.MIXED && !columns.sortsAsItIs(column)
+                        ? columns.twinOf(column).orElse(current(column))
                         : current(column));
     }
 
@@ -94,6 +94,11 @@ public final class Twins {
             case Rel.Unnest r -> new Rel.Unnest(r.input(), Lists.map(r.lists(), this::elements));
             case Rel.Opaque r -> {
                 List<Origin> origins = wholes.apply(r, column -> originOf(column));
+                if (origins.isEmpty()) {
+                    // DuckDB has computed the arguments of a table function, so only their digits are left.
+                    Origin ofArguments = Origin.mayBeCutOff(r.sql()) ? Origin.LOST : Origin.GIVEN;
+                    r.columns().forEach(column -> declare(column, ofArguments));
+                }
                 IntStream.range(0, origins.size())
                         .forEach(i -> declare(r.columns().get(i), origins.get(i)));
                 yield r;
@@ -129,6 +134,9 @@ public final class Twins {
             Column copy = copies.get(i);
             Column origin = read.origins().get(i);
             declare(copy, originOf(origin));
+            if (columns.isNarrow(origin.ref())) {
+                columns.declareNarrow(copy);
+            }
             columns.twinOf(origin).ifPresent(twin -> {
                 copies.add(columns.declareTwin(copy, copy, originOf(origin)));
                 origins.add(twin);
@@ -210,7 +218,7 @@ public final class Twins {
 
     private Assignment elements(Assignment list) {
         Value value = columns.of(list.value());
-        declare(list.column(), Origin.after("unnest", List.of(value.origin())));
+        declare(list.column(), Origin.after("unnest", List.of(value)));
         return new Assignment(list.column(), value.expr());
     }
 }

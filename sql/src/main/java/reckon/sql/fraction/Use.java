@@ -30,8 +30,8 @@ public enum Use {
     public String refusal() {
         String accept = ", or write inexact(x) around it to accept a DOUBLE's error";
         String lost =
-                " a quotient that has passed through a list, a struct, a function such as median or a statement that"
-                        + " runs whole, where it has lost its exact value";
+                " a quotient or another formula of exact numbers that has passed through a list, a struct, a function such as"
+                        + " median or product, or a statement that runs whole, where it has lost its exact value";
         return switch (this) {
             case ROUNDED ->
                 "this pipeline bills, and rounds or casts" + lost
@@ -40,11 +40,11 @@ public enum Use {
                 "a quotient is divided outside a lambda and rounded inside it, or the other way round, so it could be a cent"
                         + " off; divide and round inside the lambda" + accept;
             case COMPARED ->
-                "this pipeline bills, and compares, sorts, joins or groups by a quotient whose exact value is not known"
+                "this pipeline bills, and compares, sorts, joins or groups by a quotient or another formula whose exact value is not known"
                         + " there, as after a list or median, or in a RANGE with an offset, so equal values could differ;"
                         + " round it first, as with round(x, 12)::DECIMAL(38, 12)" + accept;
             case PRINTED ->
-                "this pipeline bills, and makes a text or another value of a quotient that is not rounded, so it could be a"
+                "this pipeline bills, and makes a text or another value of a quotient or another formula in DOUBLEs that is not rounded, so it could be a"
                         + " cent off; round it first, as in printf('%.2f', round(x, 2))" + accept;
         };
     }

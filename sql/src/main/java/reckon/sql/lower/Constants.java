@@ -3,14 +3,12 @@ package reckon.sql.lower;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import reckon.plan.Expr;
 import reckon.plan.Type;
@@ -22,6 +20,7 @@ import reckon.sql.database.Types;
 import reckon.sql.fraction.ExactValues;
 import reckon.sql.fraction.Origin;
 import reckon.sql.fraction.OtherCalls;
+import reckon.sql.fraction.Use;
 import reckon.sql.fraction.Value;
 import reckon.sql.write.SqlWriter;
 import tools.jackson.databind.JsonNode;
@@ -41,7 +40,8 @@ public final class Constants {
 
     private boolean anyWaits;
 
-    private int exactUses;
+    /** The origin of each value that a constant or a lambda has been given as a fraction, in place of a DOUBLE. */
+    private final List<Origin> exactUses = new ArrayList<>();
 
     public Constants(Session session) {
         this(session, true);
@@ -143,13 +143,13 @@ public final class Constants {
         if (!isExact) {
             return expr;
         }
-        List<Boolean> uses = new ArrayList<>();
-        Value value = withoutColumns(uses::add).of(expr);
-        if (uses.contains(false) || !ExactValues.fitsALiteral(value)) {
+        Uses uses = new Uses();
+        Value value = uses.in(expr);
+        if (!uses.areExact || !ExactValues.fitsALiteral(value)) {
             anyWaits = true;
             return expr;
         }
-        exactUses += uses.size();
+        exactUses.addAll(uses.exact);
         return folded.computeIfAbsent(value.expr(), this::evaluate);
     }
 
@@ -168,22 +168,40 @@ public final class Constants {
         if (!isExact) {
             return SqlWriter.expression(body, 0);
         }
-        List<Boolean> uses = new ArrayList<>();
-        Value value = withoutColumns(uses::add).of(body);
-        exactUses += Collections.frequency(uses, true);
-        return OtherCalls.remarkOn(value, !uses.contains(false))
+        Uses uses = new Uses();
+        Value value = uses.in(body);
+        exactUses.addAll(uses.exact);
+        return OtherCalls.remarkOn(value, uses.areExact)
                 + OtherCalls.remarkOnParameters(body)
                 + SqlWriter.expression(value.expr(), 0);
     }
 
     /** How often a constant or a lambda has been given a fraction in place of a DOUBLE. */
     public int exactUses() {
-        return exactUses;
+        return exactUses.size();
     }
 
-    private static ExactValues withoutColumns(Consumer<Boolean> isExact) {
-        return new ExactValues(
-                column -> Value.of(column.ref(), Origin.MEASURED), (_, _, exact) -> isExact.accept(exact));
+    /** The origins of those since {@link #exactUses()} gave this count. */
+    List<Origin> exactUsesSince(int count) {
+        return List.copyOf(exactUses.subList(count, exactUses.size()));
+    }
+
+    /** What an expression without columns does with its fractions. */
+    private static final class Uses implements Use.Listener {
+        private final List<Origin> exact = new ArrayList<>();
+        private boolean areExact = true;
+
+        Value in(Expr expr) {
+            return new ExactValues(column -> Value.of(column.ref(), Origin.MEASURED), this).of(expr);
+        }
+
+        @Override
+        public void used(Use use, Origin origin, boolean isExact) {
+            areExact &= isExact;
+            if (isExact) {
+                exact.add(origin);
+            }
+        }
     }
 
     /** A template may be the parameter of a lambda. */

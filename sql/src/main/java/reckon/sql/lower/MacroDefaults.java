@@ -1,7 +1,6 @@
 package reckon.sql.lower;
 
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import reckon.plan.Expr;
 import reckon.sql.Refusal;
@@ -14,9 +13,6 @@ import reckon.sql.text.MacroBody;
 
 /** DuckDB computes a macro's defaults as it creates the macro, so a quotient there reaches the plan only by its digits. */
 public record MacroDefaults(ConstantQuotients quotients) {
-    /** The DOUBLE of a quotient that does not end has 15 digits or more, of which the last may be zeros. */
-    private static final Pattern CUT_OFF = Pattern.compile("[1-9](\\.?\\d){12}");
-
     /** @param macro all that follows its name */
     public void refuseEndlessQuotients(Fragment macro) {
         for (MacroBody overload : MacroBody.allIn(macro, 0)) {
@@ -48,8 +44,7 @@ public record MacroDefaults(ConstantQuotients quotients) {
                     .read(quotients.plan("SELECT " + value, 0).at("/expressions/0"));
             ExactValues values = new ExactValues(column -> Value.of(column.ref(), Origin.MEASURED), (_, _, _) -> {});
             return values.of(formula).origin().isQuotient()
-                    && CUT_OFF.matcher(String.valueOf(quotients.strict().evaluate(value)))
-                            .find();
+                    && Origin.mayBeCutOff(String.valueOf(quotients.strict().evaluate(value)));
         } catch (Untranslatable _) {
             // It is of a type that no plan holds, and so no DOUBLE.
             return false;

@@ -70,7 +70,7 @@ public final class WholeQuotients {
         }
         if (bills && origin.isQuotient()) {
             throw new Refusal(
-                    "this pipeline bills, and this statement runs whole on one worker, where a quotient that is"
+                    "this pipeline bills, and this statement runs whole on one worker, where a quotient or another formula in DOUBLEs that is"
                             + " rounded, compared, sorted or printed has no exact value" + WAY_ON);
         }
     }
@@ -185,8 +185,10 @@ public final class WholeQuotients {
 
     private List<Origin> scanned(JsonNode node) {
         if (!Nodes.function(node).equals("seq_scan")) {
+            // DuckDB has computed the arguments, so any of their DOUBLEs may have been a quotient.
+            boolean takesDoubles = Nodes.all(node.path("parameters")).stream().anyMatch(type -> Nodes.text(type, "id").equals("DOUBLE"));
             return node.path("children").isEmpty()
-                    ? Collections.nCopies(node.path("column_indexes").size(), unknown)
+                    ? Collections.nCopies(node.path("column_indexes").size(), takesDoubles ? carried(Origin.LOST) : unknown)
                     : List.of();
         }
         List<Origin> table = tables.apply(PlanReader.table(node));
@@ -233,8 +235,8 @@ public final class WholeQuotients {
         try {
             int exactUses = context.constants().exactUses();
             Expr expr = new ExprReader(context, (slot, type) -> column(type, at(input, slot)), null, 0).read(node);
-            if (context.constants().exactUses() > exactUses) {
-                judge(Use.ROUNDED, Origin.COMPUTED);
+            for (Origin used : context.constants().exactUsesSince(exactUses)) {
+                judge(Use.ROUNDED, used == Origin.UNDIVIDED ? used : Origin.COMPUTED);
             }
             Value value = values.of(expr);
             isRounding = true;

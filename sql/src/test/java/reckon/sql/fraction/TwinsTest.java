@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.AggregateCall;
 import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
@@ -83,7 +84,80 @@ class TwinsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT round(gross::DOUBLE, 2) AS x FROM o",
+                "SELECT round(gross::DOUBLE + 1000 - 1000, 2) AS x FROM o",
+                "SELECT unnest([gross::DOUBLE]) AS x FROM o",
+                "SELECT ([gross]::DOUBLE[])[1] AS x FROM o",
+                "SELECT ({a: gross, b: 'text'}::STRUCT(a DOUBLE, b VARCHAR)).a AS x FROM o",
+                "SELECT flatten([list_reverse([gross::DOUBLE])])[1] AS x FROM o",
+                "SELECT [y::DOUBLE FOR y IN [gross]][1] AS x FROM o",
+                "SELECT [y FOR y IN [gross::DOUBLE] IF y > 0][1] AS x FROM o",
+                "SELECT fsum(gross) AS x FROM o",
+                "SELECT kahan_sum(gross) OVER () AS x FROM o",
+                "SELECT favg(gross) AS x FROM o",
+                "SELECT mode(gross::DOUBLE) AS x FROM o",
+                "SELECT {price: round(gross / 1, 2), weight: sqrt(id)}.price AS x FROM o",
+                "SELECT s.price AS x FROM (SELECT {price: gross::DOUBLE, weight: measured} AS s FROM o)",
+                "SELECT x FROM (UNPIVOT (SELECT gross::DOUBLE AS g, measured FROM o) ON g, measured INTO NAME k VALUE x) WHERE k = 'g'",
+                "FROM unnest([3e-2]) u(x)"
+            })
+    void anExactNumberStaysExactAsADouble(String price) {
+        assertThat(bench.run(BILL + table("SELECT round(x - x / 1.2, 2) FROM (" + price + ")")))
+                .containsExactly("(0.01,)");
+    }
+
+    /** In DOUBLEs, 1000.005 - 1000 is 0.00499999999999545, and 0.1 + 0.2 is above 0.3. */
+    @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT round(a - 1000, 2), (a - 1000)::DECIMAL(9, 2), floor((a - 1000) * 1000) FROM (SELECT (gross + 999.975)::DOUBLE AS a FROM o) | (0.01, 0.01, 5.0)
+            SELECT round(sum(a), 2), round(fsum(a), 2) FROM (VALUES (1000.005::DOUBLE), (-1000)) v(a) | (0.01, 0.01)
+            SELECT n * 1e-1 = 0.3, gross::DOUBLE * 10 - 0.2 <= 0.1 FROM o | (true, true)
+            SELECT count(DISTINCT a + b) FROM (VALUES (1e-1, 2e-1), (3e-1, 0)) v(a, b) | (1,)
+            SELECT concat('zone ', n::DOUBLE * 2 + 1), concat(round(gross::DOUBLE * 3, 2)), to_json({p: gross::DOUBLE, w: measured}) FROM o | `(zone 7.0, 0.09, '{"p":0.03,"w":1.005}')`
+            SELECT round(quantile_cont(n, 0.95) / 2), round(median(gross::DOUBLE), 2), round(percent_rank() OVER () + epoch(INTERVAL 1 HOUR) / 7) FROM o | (2.0, 0.03, 514.0)
+            SELECT round([sqrt(x) FOR x IN [n]][1] / 2, 2), printf('%.2f', coalesce(measured, gross * 1e0) * 2), round(inexact(product(gross)), 2) FROM o GROUP BY n, measured, gross | (0.87, 2.01, 0.03)
+            SELECT printf('%.2f', [measured, 0e0][1] * 2), printf('%.2f', gross::VARCHAR::DOUBLE / 3), printf('%.2f', ([gross]::FLOAT[])[1] / 3) FROM o | (2.01, 0.01, 0.01)
+            """)
+    void arithmeticWithoutADivisionIsExactAndTrueDoublesPass(String query, String expected) {
+        assertThat(bench.run(BILL + table(query))).containsExactly(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT round(gross::DOUBLE * 1.5, 2), round(1.5e0 * 1.1, 1) FROM o LIMIT 100 PERCENT",
+                "SELECT round(round(gross::DOUBLE, 2) * 1.5, 2) FROM o LIMIT 100 PERCENT",
+                "SELECT [x * 1.5e0 FOR x IN [gross]]::DECIMAL(9, 2)[] FROM o",
+                "SELECT [round(x * y, 2) FOR x IN [1, 2]] FROM (SELECT gross * 1.5e0 AS y FROM o)"
+            })
+    void aReportThatDoesNotDivideIsNeverRefused(String query) {
+        assertThat(bench.bind(REPORT + table(query)).steps()).isNotEmpty();
+        assertThatThrownBy(() -> bench.bind(BILL + table(query))).hasMessageContainingAll("bills", "inexact(x)");
+    }
+
+    /** 2^53 + 1 has no DOUBLE, so its third differs from that of the other row. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT a / b AS q FROM (VALUES (9007199254740993, 3), (3002399751580331, 1)) v(a, b)",
+                "SELECT sum(a) / count(*) AS q FROM (VALUES (1, 3002399751580331), (2, 3002399751580331), (2, 3002399751580331), (2, 3002399751580331)) v(k, a) GROUP BY k"
+            })
+    void equalQuotientsOfLargeIntegersShareARank(String quotients) {
+        assertThat(bench.run(BILL + table("SELECT rank() OVER (ORDER BY q) FROM (" + quotients + ")")))
+                .containsExactly("(1,)", "(1,)");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT round(product(gross) / 6, 2) FROM o                                   | rounds or casts
+            SELECT round(list_dot_product([gross], [1.5]), 2) FROM o                     | rounds or casts
+            SELECT round(gross * f, 2) FROM o, repeat(1 / 6, 1) r(f)                     | rounds or casts
+            SELECT round(gross * f, 2) FROM o, repeat(1 / 6, 1) r(f) LIMIT 100 PERCENT   | runs whole
+            SELECT [round(x - x / 1.2, 2) FOR x IN [gross::DOUBLE]] FROM o               | rounds or casts
+            SELECT round([gross * 1.5e0][1], 2) FROM o                                   | rounds or casts
+            SELECT printf('%.2f', gross * 1.5e0) FROM o                                  | makes a text
             SELECT round([gross / 6][1], 2) FROM o                                       | rounds or casts
             SELECT median(gross / 6)::DECIMAL(9, 2) FROM o                               | rounds or casts
             SELECT list(gross / 6)::DECIMAL(9, 2)[] FROM o                               | rounds or casts
@@ -141,7 +215,9 @@ class TwinsTest {
     void aPlanThatUsesNoFractionHasNone() {
         Pipeline pipeline = bench.bind(BILL + """
                 CREATE TABLE v AS SELECT id, n / id AS share, avg(gross / 3) AS mean FROM o GROUP BY id, n;
-                CREATE TABLE t AS SELECT *, rank() OVER (ORDER BY share), max(mean) OVER () FROM v""");
+                CREATE TABLE t AS SELECT *, rank() OVER (ORDER BY share), max(mean) OVER () FROM v;
+                CREATE VIEW w AS SELECT id, count(*) AS a, count(n) AS b, sum(gross::DOUBLE * 2) FROM o GROUP BY id;
+                CREATE TABLE u AS SELECT *, rank() OVER (ORDER BY a / b), round(a::DOUBLE, 2) FROM w""");
         assertThat(pipeline.toString()).doesNotContain("fraction", "exact", "part of");
     }
 
