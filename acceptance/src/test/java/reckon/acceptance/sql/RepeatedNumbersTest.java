@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -96,25 +97,72 @@ class RepeatedNumbersTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "(SELECT no, customer, sum(amount) AS net FROM numbered JOIN orders USING (customer) GROUP BY ALL)",
-                "(FROM numbered WHERE customer = 0 UNION ALL FROM numbered WHERE customer > 0)",
-                "(SELECT next_number('INV', row_number() OVER (ORDER BY customer)) AS no, customer, sum(amount) AS net"
-                        + " FROM orders SEMI JOIN addresses USING (customer) GROUP BY customer)"
+                "FROM (SELECT no, customer, sum(amount) AS net FROM numbered JOIN orders USING (customer) GROUP BY ALL)"
+                        + " JOIN addresses USING (customer)",
+                "FROM (SELECT no, o.customer, sum(amount) AS net FROM orders o JOIN numbered n ON n.customer = o.customer"
+                        + " GROUP BY ALL) JOIN addresses USING (customer)",
+                "SELECT no, city, sum(amount) AS net FROM numbered JOIN orders USING (customer)"
+                        + " JOIN addresses USING (customer) GROUP BY ALL",
+                "FROM (SELECT DISTINCT ON (no) no, customer, total, id FROM numbered JOIN orders USING (customer) ORDER BY id)"
+                        + " JOIN addresses USING (customer)",
+                "SELECT no, net, city FROM numbered JOIN (SELECT customer, sum(amount) AS net FROM orders GROUP BY ALL)"
+                        + " USING (customer) JOIN addresses USING (customer)",
+                "FROM (FROM numbered WHERE customer = 0 UNION ALL FROM numbered WHERE customer > 0)"
+                        + " JOIN addresses USING (customer)",
+                "FROM (FROM numbered UNION ALL SELECT no, customer, -total FROM numbered) JOIN addresses USING (customer)",
+                "FROM numbered JOIN addresses USING (customer) UNION ALL SELECT NULL, 9, 0, 'Hof'",
+                "FROM numbered JOIN (FROM addresses SEMI JOIN orders USING (customer)) USING (customer)"
             })
     void aSecondMatchFailsTheRunThoughItLooksLikeLines(String invoices) {
-        String before = invoices.contains("next_number") ? INPUT : NUMBERED;
-        assertRepeatFailsOnceMended(before + "CREATE TABLE t AS FROM " + invoices + " JOIN addresses USING (customer)");
+        for (String others : List.of("", "CREATE TABLE plain AS FROM numbered;")) {
+            assertThatThrownBy(() -> engine.run(NUMBERED + others + "CREATE TABLE t AS " + invoices, SPREAD))
+                    .hasMessageContaining("gives 2 rows the number 2 of series INV");
+        }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT customer, sum(amount) AS net FROM orders SEMI JOIN addresses USING (customer) GROUP BY ALL",
+                "SELECT customer, sum(amount) AS net FROM orders WHERE customer IN (SELECT customer FROM addresses) GROUP BY ALL",
+                "FROM (SELECT customer, sum(amount) AS net FROM orders GROUP BY ALL)"
+                        + " JOIN (SELECT DISTINCT customer FROM addresses) USING (customer)"
+            })
+    void inputThatOnlyChoseTheInvoicesHasNoneOfTheirLines(String invoices) {
+        String sql = INPUT + "CREATE TABLE t AS FROM (SELECT next_number('INV', row_number() OVER (ORDER BY customer)) AS no, *"
+                + " FROM (" + invoices + ")) JOIN %s USING (customer)";
+        assertThatThrownBy(() -> engine.run(sql.formatted("addresses"), SPREAD))
+                .hasMessageContaining("gives 2 rows the number 2 of series INV");
+        assertThat(numbersIn(engine.run(sql.formatted("orders"), SPREAD))).isEqualTo("3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "FROM (FROM numbered UNION ALL SELECT no, customer, -total FROM numbered)"
+                        + " JOIN (FROM addresses WHERE city <> 'Ulm') USING (customer)",
+                "SELECT no, total, '' AS city FROM numbered"
+                        + " UNION ALL SELECT no, 0, city FROM numbered JOIN addresses USING (customer)",
+                "SELECT no, '' AS city FROM numbered UNION ALL SELECT no, city FROM numbered JOIN addresses USING (customer)",
+                "SELECT no, total, id % 2 AS kind, sum(amount) FROM numbered JOIN orders USING (customer)"
+                        + " JOIN (FROM addresses WHERE city <> 'Ulm') USING (customer) GROUP BY ALL",
+                "SELECT no, total, ledger, sum(amount) FROM numbered JOIN orders USING (customer)"
+                        + " JOIN 'ledgers/*.parquet' ON ledger = id % 2 GROUP BY ALL",
+                "SELECT no, page, sum(amount) FROM (SELECT *, row_number() OVER (PARTITION BY no ORDER BY id) AS page"
+                        + " FROM numbered JOIN orders USING (customer) JOIN 'ledgers/*.parquet' ON ledger = customer % 2) GROUP BY ALL",
+                "SELECT no, total, city FROM numbered JOIN orders USING (customer) JOIN addresses ON addresses.customer = id % 3"
+            })
+    void postingsHeadingsAndSubtotalsOfLinesPass(String rows) {
+        assertThat(numbersIn(engine.run(NUMBERED + "CREATE TABLE t AS " + rows, SPREAD)))
+                .isEqualTo("3");
+    }
+
+    /** Nothing but its meaning tells this table from one of letters, which may go to each address. */
     @Test
     void aSecondMatchFailsTheRunThoughItsTableHasNoTotal() {
-        assertRepeatFailsOnceMended(NUMBERED + """
+        Throwable failure = catchThrowable(() -> engine.run(NUMBERED + """
                 CREATE TABLE plain AS FROM numbered;
-                CREATE TABLE t AS SELECT no, city, 10 AS fee FROM plain JOIN addresses USING (customer)""");
-    }
-
-    private static void assertRepeatFailsOnceMended(String sql) {
-        Throwable failure = catchThrowable(() -> engine.run(sql, SPREAD));
+                CREATE TABLE t AS SELECT no, city, 10 AS fee FROM plain JOIN addresses USING (customer)""", SPREAD));
         if (failure != null) {
             assertThat(failure).hasMessageContaining("the number 2 of series INV");
         }

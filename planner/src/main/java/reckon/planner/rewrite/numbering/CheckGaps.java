@@ -52,7 +52,7 @@ public final class CheckGaps {
     }
 
     private Pipeline check(Pipeline pipeline) {
-        NumberTrail trail = new NumberTrail(numbering.id(), context.columns, _ -> true);
+        NumberTrail trail = new NumberTrail(new NumberedRows(pipeline, numbering), context.columns, false);
         for (Step step : pipeline.steps()) {
             Context.Site site = context.new Site(step, steps);
             Tagged tagged = trail.follow(step.body(), rows -> {

@@ -3,7 +3,6 @@ package reckon.planner.rewrite.numbering;
 import static reckon.planner.rewrite.numbering.NumberTags.text;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,13 +22,12 @@ import reckon.plan.Rel;
 import reckon.plan.Type;
 import reckon.planner.rewrite.Context;
 import reckon.planner.rewrite.Rels;
-import reckon.planner.rewrite.numbering.NumberPath.Copies;
 import reckon.planner.rewrite.numbering.NumberTrail.Tagged;
 
 /**
- * Fails a run in which a join after the numbering has made two invoices of one. A join with the rows from which the invoices
- * were computed gives their lines. After a join with other input, a number must stand alone in each table that has its
- * invoice's total, and in one table at least.
+ * Fails a run in which a join after the numbering has made two invoices of one. A join with the rows that were summed into
+ * the invoices gives their lines, until those are grouped by invoice again. After a join with other input, a number must stand
+ * alone in each table that has its invoice's total, and in one table at least. Each branch of a union counts for itself.
  */
 public final class CheckRepeats {
     private final Context context;
@@ -52,7 +50,7 @@ public final class CheckRepeats {
     private Pipeline check(Pipeline written) {
         Pipeline pipeline = withViewsOfTables(written);
         NumberedRows origin = new NumberedRows(pipeline, numbering);
-        NumberTrail trail = new NumberTrail(numbering.id(), context.columns, origin::hasLines);
+        NumberTrail trail = new NumberTrail(origin, context.columns, true);
         List<Tagged> tagged = new ArrayList<>();
         for (Step step : pipeline.steps()) {
             tagged.add(trail.follow(step.body(), rows -> rows));
@@ -63,35 +61,36 @@ public final class CheckRepeats {
         List<List<NumberPath>> shown = new ArrayList<>();
         for (Step step : pipeline.steps()) {
             shown.add(Lists.filter(
-                    tagged.get(shown.size()).paths(),
-                    path -> step.role() == Role.OUTPUT && !path.collected() && path.copies() != Copies.LINES));
+                    tagged.get(shown.size()).paths(), path -> step.role() == Role.OUTPUT && !path.collected()));
         }
         boolean standsAlone =
-                shown.stream().flatMap(List::stream).anyMatch(path -> path.copies() == Copies.NONE && path.complete());
-        Set<Column> totals = origin.totals();
+                shown.stream().flatMap(List::stream).anyMatch(path -> path.copies().areNone() && path.complete());
         List<Rel> everywhere = new ArrayList<>();
         List<Rel> withTotals = new ArrayList<>();
-        boolean isInDoubt = shown.stream().flatMap(List::stream).anyMatch(path -> path.copies() == Copies.MATCHES);
-        boolean seeksInvoices = !standsAlone && !joinsTotals(pipeline, shown, totals);
-        Set<Column> sums = origin.sums();
+        boolean isInDoubt = shown.stream().flatMap(List::stream).anyMatch(path -> path.copies().areMatches());
+        boolean seeksInvoices = !standsAlone
+                && IntStream.range(0, shown.size())
+                        .noneMatch(i -> shown.get(i).stream().anyMatch(path -> joinsTotal(path, pipeline.steps().get(i))));
         for (int i = 0; i < tagged.size() && isInDoubt; i++) {
             Step step = pipeline.steps().get(i);
-            boolean hasTotal = !Collections.disjoint(step.body().columns(), totals);
-            List<NumberPath> counted =
-                    Lists.filter(shown.get(i), path -> !standsAlone || (hasTotal && path.copies() == Copies.MATCHES));
-            // What may be lines is an invoice where it has a sum and its number stands once.
-            List<NumberPath> vouching = seeksInvoices
-                            && step.role() == Role.OUTPUT
-                            && !Collections.disjoint(step.body().columns(), sums)
-                    ? Lists.filter(tagged.get(i).paths(), path -> !path.collected() && path.copies() == Copies.LINES)
-                    : List.of();
+            List<NumberPath> counted = Lists.filter(
+                    shown.get(i),
+                    path -> joinsTotal(path, step)
+                            || (seeksInvoices && (path.copies().areNone() || path.copies().areMatches())));
+            // What may be lines is an invoice where its number stands once, and it has a sum or heads the joined rows.
+            boolean hasSum = !origin.sumsIn(step.body()).isEmpty();
+            List<NumberPath> vouching = Lists.filter(
+                    shown.get(i),
+                    path -> seeksInvoices
+                            && !counted.contains(path)
+                            && (hasSum || (!counted.isEmpty() && !path.copies().lines())));
             Rel rows = tagged.get(i).rel();
             if (!counted.isEmpty() || !vouching.isEmpty()) {
                 Rel.Read shared = context.new Site(step, steps).share(rows, "counted");
                 for (NumberPath path : counted) {
-                    (hasTotal && path.copies() == Copies.MATCHES ? withTotals : everywhere).add(counts(shared, path));
+                    (joinsTotal(path, step) ? withTotals : everywhere).add(counts(shared, path, true));
                 }
-                vouching.forEach(path -> everywhere.add(singles(counts(shared, path))));
+                vouching.forEach(path -> everywhere.add(singles(counts(shared, path, false))));
                 rows = shared;
             }
             steps.add(step.withBody(
@@ -110,11 +109,8 @@ public final class CheckRepeats {
         return context.withSteps(pipeline, steps);
     }
 
-    private static boolean joinsTotals(Pipeline pipeline, List<List<NumberPath>> shown, Set<Column> totals) {
-        return IntStream.range(0, shown.size())
-                .filter(i -> shown.get(i).stream().anyMatch(path -> path.copies() == Copies.MATCHES))
-                .anyMatch(i ->
-                        !Collections.disjoint(pipeline.steps().get(i).body().columns(), totals));
+    private static boolean joinsTotal(NumberPath path, Step table) {
+        return path.copies().areMatches() && path.copies().hasTotalIn(table.body());
     }
 
     private static Rel singles(Rel counts) {
@@ -148,13 +144,22 @@ public final class CheckRepeats {
                 : rel.mapInputs(input -> reading(input, views));
     }
 
-    /** Each number with how many rows have it. */
-    private Rel counts(Rel.Read output, NumberPath path) {
+    /** Each number with how many rows have it: in all, or in the branch of a union that has the most. */
+    private Rel counts(Rel.Read output, NumberPath path, boolean byBranch) {
         Column tag = context.columns.copy(path.tag());
-        Rel tags = new Rel.Filter(
+        Rel rows = new Rel.Filter(
                 new Rel.Read(output.step(), List.of(tag), List.of(path.tag())),
                 new Expr.Not(new Expr.IsNull(tag.ref())));
-        return new Rel.Aggregate(tags, List.of(tag), List.of(AggregateCall.of(count(), "count_star")));
+        AggregateCall count = AggregateCall.of(count(), "count_star");
+        if (!path.copies().united()) {
+            return new Rel.Aggregate(rows, List.of(tag), List.of(count));
+        }
+        if (byBranch) {
+            rows = new Rel.Aggregate(rows, List.of(tag), List.of(count));
+            count = AggregateCall.of(count(), "max", count.result().ref());
+        }
+        Assignment number = new Assignment(context.columns.copy(tag), NumberTags.withoutBranches(tag.ref()));
+        return new Rel.Aggregate(Rel.Project.extend(rows, List.of(number)), List.of(number.column()), List.of(count));
     }
 
     /** @param deciding the function that picks one of a number's counts */

@@ -17,17 +17,12 @@ import reckon.planner.rewrite.numbering.NumberTags.Verdict;
  * @param complete whether no numbered row can have been lost on the way
  */
 record NumberPath(Column tag, List<Place> places, boolean collected, boolean complete, Copies copies) {
-    /** By what a numbered row may have become several. */
-    enum Copies {
-        NONE,
-        /** A join with other input, which may match twice by mistake. */
-        MATCHES,
-        /** What is meant to: {@code unnest}, a union, or a join with the row's own lines or with constants. */
-        LINES
+    boolean isCounted() {
+        return !copies.equals(Copies.UNCOUNTED);
     }
 
-    NumberPath copiedBy(Copies more) {
-        return new NumberPath(tag, places, collected, complete, more.compareTo(copies) > 0 ? more : copies);
+    NumberPath copied(UnaryOperator<Copies> step) {
+        return isCounted() ? new NumberPath(tag, places, collected, complete, step.apply(copies)) : this;
     }
 
     /** @param plain whether it is the number itself, or the very list or text into which numbers were collected */

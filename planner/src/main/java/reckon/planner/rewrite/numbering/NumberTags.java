@@ -100,6 +100,15 @@ final class NumberTags {
         return Expr.call("concat", Type.VARCHAR, number.ref(), text(" "), Expr.call("hex", Type.VARCHAR, series.ref()));
     }
 
+    /** The tag of a number's row in one branch of a union. */
+    static Expr inBranch(Expr tag, int branch) {
+        return Expr.call("||", Type.VARCHAR, tag, text(" " + branch));
+    }
+
+    static Expr withoutBranches(Expr tag) {
+        return Expr.call("concat", Type.VARCHAR, numberOf(tag), text(" "), part(tag, " ", 2));
+    }
+
     /** As "17 of series INV". */
     static Expr describe(Expr tag) {
         return sql("concat(#, ' of series ', decode(unhex(#)))", Type.VARCHAR, numberOf(tag), part(tag, " ", 2));

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import reckon.plan.AggregateCall;
@@ -23,7 +22,6 @@ import reckon.plan.Type;
 import reckon.plan.WindowCall;
 import reckon.planner.rewrite.Extension;
 import reckon.planner.rewrite.Rels;
-import reckon.planner.rewrite.numbering.NumberPath.Copies;
 import reckon.planner.rewrite.numbering.NumberPath.Place;
 
 /** Carries the numbers of one call of next_number beside their rows, through all later operators. */
@@ -46,15 +44,15 @@ final class NumberTrail {
     /** These have room for all numbers of a group. Any other aggregate carries one, so that a total stays small. */
     private static final Set<String> COLLECTING = Set.of("list", "array_agg", "string_agg", "listagg", "group_concat");
 
-    private final int numberingId;
     private final ColumnFactory columns;
-    private final Predicate<Rel> hasLines;
+    private final NumberedRows origin;
+    private final Copies atFirst;
     private final Map<String, List<NumberPath>> pathsOfSteps = new HashMap<>();
 
-    /** @param hasLines of a join's other side, whether it is meant to match a numbered row several times */
-    NumberTrail(int numberingId, ColumnFactory columns, Predicate<Rel> hasLines) {
-        this.hasLines = hasLines;
-        this.numberingId = numberingId;
+    /** @param counts whether it keeps track of what may have copied a numbered row */
+    NumberTrail(NumberedRows origin, ColumnFactory columns, boolean counts) {
+        this.origin = origin;
+        this.atFirst = counts ? Copies.none(origin.totalsWhenNumbered()) : Copies.UNCOUNTED;
         this.columns = columns;
     }
 
@@ -73,7 +71,7 @@ final class NumberTrail {
 
     /** @param onNumbering is given the numbered rows, and returns what stands for them */
     Tagged follow(Rel rel, UnaryOperator<Rel> onNumbering) {
-        if (rel instanceof Rel.Numbering numbering && numbering.id() == numberingId) {
+        if (rel instanceof Rel.Numbering numbering && origin.isNumberedBy(numbering)) {
             return start(numbering, onNumbering);
         }
         if (rel instanceof Rel.Read read) {
@@ -98,7 +96,9 @@ final class NumberTrail {
             case Rel.Window window -> window(window, paths);
             case Rel.Unnest unnest -> unnest(unnest, paths);
             case Rel.Numbering _, Rel.Lookup _, Rel.AssignRange _ -> new Tagged(rebuilt, paths);
-            case Rel.Filter _, Rel.Dedup _, Rel.Limit _, Rel.Sieve _, Rel.Sample _ -> new Tagged(rebuilt, lossy(paths));
+            case Rel.Dedup dedup ->
+                new Tagged(rebuilt, lossy(copied(paths, copies -> copies.deduplicated(dedup.keys()))));
+            case Rel.Filter _, Rel.Limit _, Rel.Sieve _, Rel.Sample _ -> new Tagged(rebuilt, lossy(paths));
             case Rel.Opaque _, Rel.SieveBits _, Rel.Scan _, Rel.Values _, Rel.Read _, Rel.Receive _ ->
                 untagged(rel, rebuilt);
         };
@@ -118,7 +118,7 @@ final class NumberTrail {
                                 new Assignment(tag, NumberTags.of(numbering.result(), numbering.series())),
                                 new Assignment(next, higher))),
                 List.of(new NumberPath(
-                        tag, List.of(new Place(numbering.result(), next, true)), false, true, Copies.NONE)));
+                        tag, List.of(new Place(numbering.result(), next, true)), false, true, atFirst)));
     }
 
     /** Opaque SQL may say {@code SELECT *}, so it must not see a tag. */
@@ -154,30 +154,27 @@ final class NumberTrail {
         for (NumberPath path : arriving) {
             List<Place> places = shadows.places(path, assignments, more::add);
             if (!places.isEmpty()) {
-                paths.add(path.at(assign(more, path.tag().ref()), places));
+                paths.add(path.at(assign(more, path.tag().ref()), places).copied(copies -> copies.through(assignments)));
             }
         }
         return paths;
     }
 
     private Tagged join(Rel.Join join, List<NumberPath> left, List<NumberPath> right) {
+        List<NumberPath> matchedLeft = copied(left, copies -> copies.joined(join, true, origin));
+        List<NumberPath> matchedRight = copied(right, copies -> copies.joined(join, false, origin));
         List<NumberPath> paths = switch (join.kind()) {
-            case FULL -> Lists.join(matched(left, join.right()), matched(right, join.left()));
-            case LEFT -> Lists.join(matched(left, join.right()), lossy(matched(right, join.left())));
-            case SINGLE -> Lists.join(left, lossy(matched(right, join.left())));
-            case INNER -> lossy(Lists.join(matched(left, join.right()), matched(right, join.left())));
+            case FULL -> Lists.join(matchedLeft, matchedRight);
+            case LEFT, SINGLE -> Lists.join(matchedLeft, lossy(matchedRight));
+            case INNER -> lossy(Lists.join(matchedLeft, matchedRight));
             case MARK -> left;
             case SEMI, ANTI -> lossy(left);
         };
         return new Tagged(join, paths);
     }
 
-    private List<NumberPath> matched(List<NumberPath> paths, Rel other) {
-        return Lists.map(paths, path -> path.copiedBy(hasLines.test(other) ? Copies.LINES : Copies.MATCHES));
-    }
-
-    private static List<NumberPath> asLines(List<NumberPath> paths) {
-        return Lists.map(paths, path -> path.copiedBy(Copies.LINES));
+    private static List<NumberPath> copied(List<NumberPath> paths, UnaryOperator<Copies> step) {
+        return Lists.map(paths, path -> path.copied(step));
     }
 
     /** A key stands for one of its group's numbers. A call's values are judged before it, and its result afterwards. */
@@ -197,7 +194,7 @@ final class NumberTrail {
                                     AggregateCall.of(shadow, "min", key.shadow().ref()))));
             if (!keys.isEmpty()) {
                 calls.add(AggregateCall.of(newTag(), "min", path.tag().ref()));
-                paths.add(path.at(calls.getLast().result(), keys).lossy());
+                paths.add(path.at(calls.getLast().result(), keys).lossy().copied(copies -> copies.grouped(aggregate, origin)));
             }
             for (AggregateCall call : aggregate.calls()) {
                 given(call, path).ifPresent(value -> {
@@ -215,7 +212,7 @@ final class NumberTrail {
                     List<Expr> arguments = collects ? List.of(sightings, NumberTags.SEPARATOR) : List.of(sightings);
                     calls.add(new AggregateCall(
                             newTag(), collects ? "string_agg" : "min", arguments, false, call.filter(), List.of()));
-                    paths.add(new NumberPath(calls.getLast().result(), List.of(result), true, false, Copies.LINES));
+                    paths.add(new NumberPath(calls.getLast().result(), List.of(result), true, false, Copies.UNCOUNTED));
                 });
             }
         }
@@ -249,7 +246,7 @@ final class NumberTrail {
         Shadows shadows = new Shadows(arriving, columns);
         List<Assignment> lists = new ArrayList<>(unnest.lists());
         List<NumberPath> paths = new ArrayList<>();
-        for (NumberPath path : lossy(asLines(arriving))) {
+        for (NumberPath path : lossy(copied(arriving, copies -> copies.asLines(unnest.input().columns())))) {
             List<Place> elements = new ArrayList<>();
             for (Assignment list : unnest.lists()) {
                 List<Place> own = shadows.places(path, List.of(list), shadow -> lists.add(beside(list, shadow)));
@@ -284,9 +281,10 @@ final class NumberTrail {
         List<Map<Column, Expr>> byBranch = new ArrayList<>();
         for (int i = 0; i < branches.size(); i++) {
             Map<Column, Expr> values = new HashMap<>();
-            for (NumberPath path : asLines(branches.get(i).paths())) {
+            List<Assignment> assignments = Rels.assignments(union, originals.get(i));
+            for (NumberPath path : copied(branches.get(i).paths(), copies -> copies.inUnion(assignments))) {
                 List<Place> places = new ArrayList<>();
-                for (Assignment each : Rels.assignments(union, originals.get(i))) {
+                for (Assignment each : assignments) {
                     path.placeOf(each.value()).ifPresent(own -> {
                         places.add(shadows.place(each.column(), own.plain(), added::add));
                         values.put(places.getLast().shadow(), own.shadow().ref());
@@ -300,7 +298,7 @@ final class NumberTrail {
                     paths.add(shared);
                     added.add(shared.tag());
                 }
-                values.put(shared.tag(), path.tag().ref());
+                values.put(shared.tag(), path.isCounted() ? NumberTags.inBranch(path.tag().ref(), i) : path.tag().ref());
             }
             byBranch.add(values);
         }

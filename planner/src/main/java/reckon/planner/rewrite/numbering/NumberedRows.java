@@ -14,56 +14,89 @@ import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Rel;
+import reckon.planner.UniqueKeys;
 import reckon.planner.rewrite.Rels;
 
 /** What the rows of one call of next_number were computed from. */
 final class NumberedRows {
+    private static final Set<Rel.JoinKind> LOOKING_UP = Set.of(Rel.JoinKind.SEMI, Rel.JoinKind.ANTI, Rel.JoinKind.MARK);
+
     private final Pipeline pipeline;
     private final Rel.Numbering numbering;
-    private final Map<String, Set<String>> pathsByStep = new HashMap<>();
-    private final Set<String> own;
+    private final Map<String, Input> inputOfSteps = new HashMap<>();
+    private final UniqueKeys unique;
+    private final Set<Column> sums;
+    private final Set<Column> totalsWhenNumbered;
+    private final Set<Column> totals;
+    private final Set<String> lines;
+
+    /**
+     * The paths of the input of some rows.
+     *
+     * @param taken those that were not only looked up, as by {@code EXISTS}
+     * @param summed those of these whose rows went into an aggregate
+     */
+    private record Input(Set<String> all, Set<String> taken, Set<String> summed) {}
 
     NumberedRows(Pipeline pipeline, Rel.Numbering numbering) {
         this.pipeline = pipeline;
         this.numbering = numbering;
-        pipeline.steps().forEach(step -> pathsByStep.put(step.name(), pathsOf(step.body())));
-        own = pathsOf(numbering);
-    }
-
-    int line() {
-        return pipeline.steps().stream()
-                .filter(step -> step.body()
-                        .operators()
-                        .anyMatch(rel -> rel instanceof Rel.Numbering other && other.id() == numbering.id()))
-                .findFirst()
-                .orElseThrow()
-                .line();
-    }
-
-    /** Whether the other side of a join has rows that went into the numbered ones, or only what the SQL spells out. */
-    boolean hasLines(Rel side) {
-        Set<String> paths = pathsOf(side);
-        return paths.isEmpty() || !Collections.disjoint(paths, own);
-    }
-
-    /** The columns that are computed from any sum. */
-    Set<Column> sums() {
-        return computedFrom(pipeline.steps().stream()
+        this.unique = new UniqueKeys(pipeline);
+        pipeline.steps().forEach(step -> inputOfSteps.put(step.name(), inputOf(step.body())));
+        sums = computedFrom(pipeline.steps().stream()
                 .flatMap(step -> step.body().operators())
                 .flatMap(rel ->
                         (rel instanceof Rel.Aggregate groups ? groups.calls() : List.<AggregateCall>of()).stream())
                 .filter(call -> call.function().equals("sum"))
                 .map(AggregateCall::result)
                 .collect(Collectors.toSet()));
+        totalsWhenNumbered = new HashSet<>(sumsIn(numbering.input()));
+        // A number that is drawn in the order of the totals is none of them.
+        totalsWhenNumbered.removeAll(List.of(numbering.series(), numbering.ordinal()));
+        totals = computedFrom(totalsWhenNumbered);
+        Input own = inputOf(numbering);
+        lines = totalsWhenNumbered.isEmpty() ? own.all() : own.summed();
     }
 
-    /** The columns that are computed from a sum which the rows had when they were numbered. */
-    Set<Column> totals() {
-        Set<Column> sums = sums();
-        sums.retainAll(numbering.input().columns());
-        // A number that is drawn in the order of the totals is none of them.
-        sums.removeAll(List.of(numbering.series(), numbering.ordinal()));
-        return computedFrom(sums);
+    boolean isNumberedBy(Rel.Numbering other) {
+        return other.id() == numbering.id();
+    }
+
+    int line() {
+        return pipeline.steps().stream()
+                .filter(step -> step.body()
+                        .operators()
+                        .anyMatch(rel -> rel instanceof Rel.Numbering other && isNumberedBy(other)))
+                .findFirst()
+                .orElseThrow()
+                .line();
+    }
+
+    /**
+     * Whether the other side of a join has only what the SQL spells out, or rows that were summed into the numbered ones. If
+     * those have no sum, all their input counts.
+     */
+    boolean hasLines(Rel side) {
+        Set<String> paths = inputOf(side).taken();
+        return paths.isEmpty() || !Collections.disjoint(paths, lines);
+    }
+
+    boolean isUniqueOn(Rel side, List<Column> keys) {
+        return unique.isUniqueOn(side, keys);
+    }
+
+    /** Its columns that are computed from any sum. */
+    List<Column> sumsIn(Rel rows) {
+        return Lists.filter(rows.columns(), sums::contains);
+    }
+
+    /** Its columns that are computed from a sum which the rows had when they were numbered. */
+    List<Column> totalsIn(Rel rows) {
+        return Lists.filter(rows.columns(), totals::contains);
+    }
+
+    Set<Column> totalsWhenNumbered() {
+        return totalsWhenNumbered;
     }
 
     private Set<Column> computedFrom(Set<Column> start) {
@@ -94,15 +127,25 @@ final class NumberedRows {
                 .forEach(each -> found.add(each.column()));
     }
 
-    private Set<String> pathsOf(Rel rows) {
-        Set<String> paths = new HashSet<>();
-        rows.operators().forEach(rel -> {
-            if (rel instanceof Rel.Scan scan) {
-                paths.addAll(pipeline.sources().get(scan.source()).spec().globs());
-            } else if (rel instanceof Rel.Read read) {
-                paths.addAll(pathsByStep.getOrDefault(read.step(), Set.of()));
+    private Input inputOf(Rel rows) {
+        Input input = new Input(new HashSet<>(), new HashSet<>(), new HashSet<>());
+        if (rows instanceof Rel.Read read) {
+            return inputOfSteps.getOrDefault(read.step(), input);
+        }
+        if (rows instanceof Rel.Scan scan) {
+            input.all().addAll(pipeline.sources().get(scan.source()).spec().globs());
+            input.taken().addAll(input.all());
+        }
+        boolean looksUp = rows instanceof Rel.Join join && LOOKING_UP.contains(join.kind());
+        boolean sumsRows = rows instanceof Rel.Aggregate groups && !groups.calls().isEmpty();
+        for (int i = 0; i < rows.inputs().size(); i++) {
+            Input below = inputOf(rows.inputs().get(i));
+            input.all().addAll(below.all());
+            if (i == 0 || !looksUp) {
+                input.taken().addAll(below.taken());
+                input.summed().addAll(sumsRows ? below.taken() : below.summed());
             }
-        });
-        return paths;
+        }
+        return input;
     }
 }
