@@ -258,7 +258,7 @@ public record ExactValues(Function<Column, Value> columns, Use.Listener listener
         Origin origin = Origin.computed(origins(arguments));
         if (origin.compareTo(Origin.UNDIVIDED) <= 0 && word.startsWith("/")) {
             origin = operands.stream().allMatch(Formula::isInteger) ? Origin.RATIO : Origin.COMPUTED;
-        } else if (origin == Origin.GIVEN && !operands.stream().allMatch(Formula::hasOnlyIntegers)) {
+        } else if (origin == Origin.GIVEN && !operands.stream().allMatch(Formula::hasNoDecimals)) {
             origin = Origin.UNDIVIDED;
         }
         return known(plain, origin, Formula.step(word, operands));

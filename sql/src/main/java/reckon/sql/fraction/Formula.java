@@ -53,9 +53,11 @@ record Formula(String words, List<Expr> operands) {
         return isOperand() && isExact(type) && type.scale() == 0;
     }
 
-    /** Whether its operands are all of such types. */
-    boolean hasOnlyIntegers() {
-        return operands.stream().allMatch(operand -> of(operand).isInteger());
+    /** Whether no operand can have decimals. A given literal stays a DOUBLE only if it is not finite. */
+    boolean hasNoDecimals() {
+        return operands.stream()
+                .allMatch(operand -> of(operand).isInteger()
+                        || (operand instanceof Expr.Literal && operand.type().equals(Type.DOUBLE)));
     }
 
     Expr nearest() {
