@@ -75,23 +75,12 @@ class KnownInputIssuesTest {
 
     @Test
     void aTotalThatCreditsNearlyCancelIsNoRecord() throws IOException {
-        String file = "who,kg/a,100/b,%d/c,5/Total,%d/" + "d,7/".repeat(20);
-        write("a.csv", file.formatted(99, 204));
+        String file = "who,kg/" + "a,100/b,-100/".repeat(100_000) + "c,5/%s,5/" + "d,7/".repeat(20);
+        write("a.csv", file.formatted("Total"));
         assertThatThrownBy(() -> rows("a.csv")).hasMessageContaining("is the total");
-        write("b.csv", file.formatted(-99, 6));
+        write("b.csv", file.formatted("Total Kiel"));
         ExpectedToFail.because(
-                "a line that is small beside those above it is not tested",
-                () -> assertThatThrownBy(() -> rows("b.csv")).hasMessageContaining("is the total"));
-    }
-
-    @Test
-    void aTotalWithALateLabelIsNoRecord() throws IOException {
-        String file = "depot,who,kg/@,a,10/@,b,20/@,c,35/@,Total,65/" + "@,d,7/".repeat(20);
-        write("a.csv", file.replace("@", "Kiel"));
-        assertThatThrownBy(() -> rows("a.csv")).hasMessageContaining("is the total");
-        write("b.csv", file.replace("@", "Northern Distribution Centre at the Port of Kiel"));
-        ExpectedToFail.because(
-                "only a line's first 48 bytes are searched for a label",
+                "far into a file, a small line whose label may be a name is not tested",
                 () -> assertThatThrownBy(() -> rows("b.csv")).hasMessageContaining("is the total"));
     }
 

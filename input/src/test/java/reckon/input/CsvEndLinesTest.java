@@ -212,6 +212,43 @@ class CsvEndLinesTest extends InputFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "who,kg/a,100/b,-99/c,5/Total,%d/@",
+                "who,kg/a,100/b,-99/c,5/Total Kiel,%d/@",
+                "who,kg/a,100/Total Oil,50/Total Oil,-50/b,-99/c,5/Summe,%d/@",
+                "who,kg/a,100/b,-99/c,5/Total,%d",
+                "who,kg/Total,%d/a,100/b,-99/c,5"
+            })
+    void creditsHideNoTotal(String lines) throws Exception {
+        String file = lines.replace("@", "d,7/".repeat(20)).replace('/', '\n');
+        input.write("a.csv", file.formatted(6));
+        assertFails(DATA, () -> input.scan(input.pin("a.csv"), "kg"), "is the total");
+        input.write("a.csv", file.formatted(8));
+        assertThat(input.scan(input.pin("a.csv"), "kg")).hasSize((int) file.lines().count() - 1);
+    }
+
+    @Test
+    void aKindOfRecordCalledTotalMayMeetASumAmongCredits() throws Exception {
+        String group = "a,100\nb,-100\ntotal,1\n";
+        input.write("a.csv", "kind,kg\n" + "c,50\n".repeat(9) + group.repeat(50) + "c,-495\ntotal,5\n" + "d,7\n".repeat(20));
+        assertThat(input.scan(input.pin("a.csv"), "kg")).hasSize(181);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Total", "SUM", "\"Sum\"", "Ergebnis", "Итого", "合計"})
+    void aLabelIsFoundAnywhereInItsLine(String label) throws Exception {
+        String file = "depot,who,kg/@,a,10/@,b,20/@,c,35/@," + label + ",%d/" + "@,d,7/".repeat(20);
+        for (int length = 60; length < 68; length++) {
+            String lines = file.replace("@", "x".repeat(length)).replace('/', '\n');
+            input.write("a.csv", lines.formatted(65));
+            assertFails(DATA, () -> input.scan(input.pin("a.csv"), "kg"), "is the total");
+            input.write("a.csv", lines.formatted(60));
+            assertThat(input.scan(input.pin("a.csv"), "kg")).hasSize(24);
+        }
+    }
+
     @Test
     void linesThatAreTooManyToCheckAreRefused() throws Exception {
         input.write(

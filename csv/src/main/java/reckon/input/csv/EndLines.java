@@ -205,9 +205,11 @@ final class EndLines {
 
     /** NULL is an empty text, also as databases spell it. */
     static List<String> fieldsOf(Records records, int row, int columns) {
-        return IntStream.range(0, columns)
-                .mapToObj(at -> fieldOf(records, row, at))
-                .toList();
+        String[] fields = new String[columns];
+        for (int at = 0; at < columns; at++) {
+            fields[at] = fieldOf(records, row, at);
+        }
+        return Arrays.asList(fields);
     }
 
     static String fieldOf(Records records, int row, int column) {

@@ -264,10 +264,10 @@ final class Records {
         return false;
     }
 
-    /** The first bytes of a row as they are written, until the next call. */
-    Field startOf(int row, int bytes) {
+    /** A row as it is written, until the next call. */
+    Field lineOf(int row) {
         field.start = starts[row];
-        field.end = Math.min(field.start + bytes, row + 1 < rows ? starts[row + 1] : text.position);
+        field.end = row + 1 < rows ? starts[row + 1] : text.position;
         return field;
     }
 

@@ -25,6 +25,9 @@ final class RecordsAbove implements AutoCloseable {
     private final double[] turnovers;
     private final double[] sums;
     private final long[] addends;
+    /** Of the records without a label. */
+    private final double[] plainSums;
+
     /** By column, those two as they were at its last label. */
     private final double[][] sumsAtLabel;
 
@@ -38,6 +41,7 @@ final class RecordsAbove implements AutoCloseable {
         int columns = dialect.columns().size();
         turnovers = new double[columns];
         sums = new double[columns];
+        plainSums = new double[columns];
         addends = new long[columns];
         sumsAtLabel = new double[columns][];
         addendsAtLabel = new long[columns][];
@@ -76,9 +80,7 @@ final class RecordsAbove implements AutoCloseable {
                 .toArray();
         for (int label : labels) {
             String name = fields.get(label);
-            if ((misses.size() < MOST_NAMES || misses.containsKey(name))
-                    && isNoSum(label, numbers)
-                    && !TotalsLine.isBareLabel(name)) {
+            if ((misses.size() < MOST_NAMES || misses.containsKey(name)) && isNoSum(label, numbers)) {
                 misses.merge(name, 1, Integer::sum);
             }
         }
@@ -86,6 +88,7 @@ final class RecordsAbove implements AutoCloseable {
             if (Math.abs(numbers[at]) > 0) {
                 turnovers[at] += Math.abs(numbers[at]);
                 sums[at] += numbers[at];
+                plainSums[at] += labels.length == 0 ? numbers[at] : 0;
                 addends[at]++;
             }
             varies[at] |= !fields.get(at).equals(first.get(at));
@@ -103,7 +106,14 @@ final class RecordsAbove implements AutoCloseable {
                                 && TotalsLine.isNearLabelled(sumOfGroup(label, at), numbers[at]));
     }
 
-    boolean showToBeAName(String label) {
+    /** Whether the amount is the sum of several that credits have made small. */
+    boolean addUpTo(int at, double amount) {
+        return addends[at] > 1
+                && (TotalsLine.isNearLabelled(sums[at], amount) || TotalsLine.isNearLabelled(plainSums[at], amount));
+    }
+
+    /** Whether enough lines with this label were no sums. */
+    boolean haveMissed(String label) {
         return misses.getOrDefault(label, 0) >= MISSES_OF_A_NAME;
     }
 

@@ -1,15 +1,10 @@
 package reckon.input.csv;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.format.Kept;
 import reckon.input.lines.BadRecord;
@@ -25,26 +20,8 @@ final class Subtotals implements AutoCloseable {
     private static final Pattern NAME =
             Pattern.compile("(?iu)(.*(e[ck]tom(y|ie)|resection|occlusion)| (ltd|inc|llc|plc|gmbh|ag))\\.?");
 
-    /** The labels of {@link TotalsLine} start so. */
-    private static final int[] STARTS = Stream.of(
-                    "tota", "summ", "suma", "sum ", "sum,", "sum;", "somm", "gesa", "erge", "raze", "celk", "итого",
-                    "Итого", "ИТОГО", "合計", "合计", "总计")
-            .mapToInt(word -> ByteBuffer.wrap(word.getBytes(UTF_8)).getInt() | Subtotals.SMALL_LETTERS)
-            .sorted()
-            .toArray();
-
-    private static final int SMALL_LETTERS = 0x20202020;
-    private static final int LABEL_BYTES = 48;
-
-    /** By the last two bytes of a start. */
-    private static final boolean[] MAY_END = new boolean[1 << Short.SIZE];
-
     /** Each test of a sum reads the file again, slowly. Only a line that is large beside all above it needs one, so few do. */
     private static final int MOST_TESTS = 500;
-
-    static {
-        Arrays.stream(STARTS).forEach(start -> MAY_END[start & 0xffff] = true);
-    }
 
     private final TextFile file;
     private final CsvDialect dialect;
@@ -93,14 +70,7 @@ final class Subtotals implements AutoCloseable {
 
     /** It is asked of every row, so it makes no text. */
     private boolean hasLabelOrGap(int row) {
-        Field start = records.startOf(row, LABEL_BYTES);
-        for (int at = start.start, last = 0; at < start.end; at++) {
-            last = (last << Byte.SIZE) | (start.text[at] & 0xff) | SMALL_LETTERS;
-            if (MAY_END[last & 0xffff] && Arrays.binarySearch(STARTS, last) >= 0) {
-                return true;
-            }
-        }
-        return records.field(row, 0, false) == null;
+        return LabelStarts.anyIn(records.lineOf(row)) || records.field(row, 0, false) == null;
     }
 
     private boolean mayBeOne(int row) {
@@ -118,10 +88,11 @@ final class Subtotals implements AutoCloseable {
     }
 
     private static boolean isSure(List<String> fields) {
+        if (fields.getFirst().isEmpty() || !fields.contains("")) {
+            return false;
+        }
         Matcher label = SURE_LABEL.matcher(fields.getFirst());
-        return label.matches()
-                && fields.contains("")
-                && !NAME.matcher(label.group("rest")).matches();
+        return label.matches() && !NAME.matcher(label.group("rest")).matches();
     }
 
     @Override

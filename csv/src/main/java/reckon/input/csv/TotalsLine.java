@@ -3,9 +3,9 @@ package reckon.input.csv;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import reckon.input.lines.TextBuffer;
 import reckon.input.lines.TextFile;
 import reckon.parquet.ByteRange;
@@ -24,6 +24,11 @@ public final class TotalsLine {
     /** Each label in ASCII has one of these. Looking for them is many times as fast as the pattern. */
     private static final List<String> STEMS =
             List.of("all", "tota", "sum", "somme", "gesamt", "ergeb", "razem", "celk");
+
+    private record Judged(String text, boolean isLabel, boolean isBare) {}
+
+    /** A customer such as Total Oil may stand in every record. Any thread may replace any of these. */
+    private static final @Nullable Judged[] RECENT = new Judged[256];
 
     private static final Pattern DECIMAL_COMMA = Pattern.compile(",(\\d\\d?|\\d{4,})\\b");
     private static final Pattern COMMA_EXTRAS = Pattern.compile("[.'\\h\\p{Sc}]");
@@ -44,8 +49,11 @@ public final class TotalsLine {
     /** How far a first subtotal without a label is sought. */
     private static final int ROWS_OF_A_GROUP = 1_000;
 
-    /** Credits may take back some of a sum, but not so many times the total. */
+    /** A line is no sum of so many times its amounts, unless credits cancel them. */
     private static final int MAX_TURNOVER = 10;
+
+    /** How far credits are sought for a label with further words, which is more often a name. */
+    private static final int CANCELLED_BYTES = 1 << 20;
 
     private final List<String> fields;
     private final CsvDialect dialect;
@@ -60,15 +68,34 @@ public final class TotalsLine {
     TotalsLine(List<String> fields, CsvDialect dialect) {
         this.fields = fields;
         this.dialect = dialect;
-        numbers = fields.stream().mapToDouble(text -> number(text, dialect)).toArray();
-        label = positions().filter(at -> isLabel(fields.get(at))).findFirst().orElse(-1);
-
-        int[] later = positions().skip(1).filter(this::isNumber).toArray();
-        amounts = later.length == 0 && label > 0 && isNumber(0) ? new int[] {0} : later;
+        numbers = new double[fields.size()];
+        int[] later = new int[numbers.length];
+        int count = 0;
+        int firstLabel = -1;
+        for (int at = 0; at < numbers.length; at++) {
+            numbers[at] = number(fields.get(at), dialect);
+            if (isNumber(at) && at > 0) {
+                later[count++] = at;
+            } else if (firstLabel < 0 && isLabel(fields.get(at))) {
+                firstLabel = at;
+            }
+        }
+        label = firstLabel;
+        amounts = count == 0 && label > 0 && isNumber(0) ? new int[] {0} : Arrays.copyOf(later, count);
     }
 
     static boolean isLabel(String text) {
-        return mayBeLabel(text) && LABEL.matcher(text).matches();
+        return mayBeLabel(text) && judged(text).isLabel();
+    }
+
+    private static Judged judged(String text) {
+        int slot = text.hashCode() & (RECENT.length - 1);
+        Judged known = RECENT[slot];
+        if (known == null || !known.text().equals(text)) {
+            known = new Judged(text, LABEL.matcher(text).matches(), BARE_LABEL.matcher(text).matches());
+            RECENT[slot] = known;
+        }
+        return known;
     }
 
     private static boolean mayBeLabel(String text) {
@@ -87,7 +114,7 @@ public final class TotalsLine {
     }
 
     static boolean isBareLabel(String text) {
-        return BARE_LABEL.matcher(text).matches();
+        return judged(text).isBare();
     }
 
     static boolean isNearLabelled(double sum, double total) {
@@ -96,7 +123,10 @@ public final class TotalsLine {
 
     /** Whether it has numbers, and a label or else only gaps. */
     boolean isSuspect() {
-        long gaps = fields.stream().skip(1).filter(String::isEmpty).count();
+        int gaps = 0;
+        for (int at = 1; at < numbers.length; at++) {
+            gaps += fields.get(at).isEmpty() ? 1 : 0;
+        }
         return amounts.length > 0
                 && (label >= 0 || (fields.contains("") && 1 + gaps + amounts.length == fields.size()));
     }
@@ -112,21 +142,42 @@ public final class TotalsLine {
 
     /** False if {@link #isSubtotalAt} would be. For most records, a file's first few show that they are too small for a sum. */
     boolean mayBeSubtotalAt(long offset, RecordsAbove above) {
-        BooleanSupplier isSmall =
-                () -> Arrays.stream(amounts).allMatch(at -> above.turnover(at) >= MAX_TURNOVER * Math.abs(numbers[at]));
-        BooleanSupplier mayEndGroup = () -> label >= 0
+        if (above.show(() -> isSmall(above) && !mayEndGroup(above) && !mayBeCancelled(offset, above), offset)) {
+            return false;
+        }
+        return !isSmall(above)
+                || Arrays.stream(amounts)
+                        .anyMatch(at -> (mayEndGroup(above)
+                                        && above.addendsOfGroup(label, at) > 1
+                                        && isNear(above.sumOfGroup(label, at), numbers[at]))
+                                || (mayBeCancelled(offset, above) && above.addUpTo(at, numbers[at])));
+    }
+
+    private boolean isSmall(RecordsAbove above) {
+        for (int at : amounts) {
+            if (above.turnover(at) < MAX_TURNOVER * Math.abs(numbers[at])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean mayEndGroup(RecordsAbove above) {
+        return label >= 0
                 && fields.contains("")
-                && !above.showToBeAName(fields.get(label))
+                && (!above.haveMissed(fields.get(label)) || isBareLabel(fields.get(label)))
                 && positions()
                         .filter(at -> at != label && (at < amounts[0] || !isNumber(at)))
                         .noneMatch(at -> !fields.get(at).isEmpty() && above.haveOtherThan(at, fields.get(at)));
-        if (above.show(() -> isSmall.getAsBoolean() && !mayEndGroup.getAsBoolean(), offset)) {
-            return false;
-        }
-        return !isSmall.getAsBoolean()
-                || Arrays.stream(amounts)
-                        .anyMatch(at -> above.addendsOfGroup(label, at) > 1
-                                && isNear(above.sumOfGroup(label, at), numbers[at]));
+    }
+
+    private boolean mayBeCancelled(long offset, RecordsAbove above) {
+        return label >= 0 && !above.haveMissed(fields.get(label)) && mayBeCancelled(offset);
+    }
+
+    /** Whether it is compared with the sum of so many bytes of records, however large those are. */
+    private boolean mayBeCancelled(long bytes) {
+        return label >= 0 && (bytes <= CANCELLED_BYTES || isBareLabel(fields.get(label)));
     }
 
     /** Every record with a gap is a suspect here, so over a night's files a sum of a few would be met by chance. */
@@ -135,6 +186,7 @@ public final class TotalsLine {
     }
 
     private boolean isSumOf(ByteRange stretch, boolean outermost, int leastAddends, TextFile file) {
+        boolean mayCancel = mayBeCancelled(Math.min(stretch.end(), file.size()) - stretch.start());
         boolean mayBeSubtotal = stretch.start() == 0 && label >= 0 && fields.contains("");
         Sums all = new Sums();
         Sums part = new Sums();
@@ -165,7 +217,8 @@ public final class TotalsLine {
                             full.add(other);
                         }
                     }
-                    if (!groups.mayAddUp()
+                    if (!mayCancel
+                            && !groups.mayAddUp()
                             && (!mayBeSubtotal || all.hasOwnText())
                             && Arrays.stream(amounts).allMatch(all::isFarBeyond)) {
                         return false;
@@ -323,16 +376,29 @@ public final class TotalsLine {
 
     /** In any usual spelling, since a pipeline may read amounts as text and convert them itself. */
     static double number(String text, CsvDialect dialect) {
-        boolean onlyDigits = true;
+        int digits = 0;
+        int points = 0;
         for (int at = 0; at < text.length(); at++) {
             char next = text.charAt(at);
             if (Character.isLetter(next) && next != 'e' && next != 'E') {
                 return Double.NaN;
             }
-            onlyDigits &= next >= '0' && next <= '9';
+            boolean isDigit = next >= '0' && next <= '9';
+            if (digits > 0 && (next == '-' || next == '/' || next == ':') && Character.isDigit(text.charAt(at - 1))) {
+                return Double.NaN;
+            }
+            digits += isDigit ? 1 : 0;
+            points += next == '.' ? 1 : 0;
         }
-        if (onlyDigits) {
-            return text.isEmpty() ? Double.NaN : Double.parseDouble(text);
+        if (digits == 0) {
+            return Double.NaN;
+        }
+        boolean hasPlainPoint = points == 1
+                && text.charAt(0) != '.'
+                && !text.endsWith(".")
+                && dialect.columns().getFirst().spelling().point() != ',';
+        if (digits + (hasPlainPoint ? 1 : 0) == text.length()) {
+            return Double.parseDouble(text);
         }
         boolean comma = dialect.columns().getFirst().spelling().point() == ','
                 || DECIMAL_COMMA.matcher(text).find();
