@@ -21,7 +21,21 @@ class AfterAFailedCheckTest {
 
         boolean keeps = keepsWhatItFound(office, "drawn", "random() < 0.001");
 
-        ExpectedToFail.because("they are drawn again", () -> assertThat(keeps).isTrue());
+        ExpectedToFail.because("they would be drawn again, so none are kept", () -> assertThat(keeps).isTrue());
+    }
+
+    @Test
+    void noRowsAreKeptThatAnotherDrawHasChosen(Office office) {
+        JsonNode failed = office.submit("mixed", """
+                CREATE TABLE $own AS SELECT range AS id, uuid() AS ticket, random() AS lot FROM range(100000);
+                CREATE CHECK spot_check AS SELECT id FROM $own WHERE lot < 0.001;
+                CREATE CHECK small AS SELECT id, ticket FROM $own WHERE id < 3;
+                SELECT id AS drawn FROM $own WHERE random() < 0.001;""");
+        assertThat(failed.path("error").asString()).contains("spot_check", "small", "drawn");
+        JsonNode findings = office.status(failed.path("findings").asString()).orElseThrow();
+        assertThat(RunningCluster.table(findings, "small")).hasSize(3);
+        JsonNode kept = office.call(List.of("output", failed.path("findings").asString(), "--json")).expect(0).json();
+        assertThat(kept.path("tables").propertyNames()).containsExactly("small");
     }
 
     private static boolean keepsWhatItFound(Office office, String key, String sample) {
@@ -33,9 +47,14 @@ class AfterAFailedCheckTest {
         List<String> shown =
                 SHOWN_ID.matcher(report).results().map(id -> id.group(1)).toList();
         assertThat(shown).as(report).hasSizeGreaterThan(1);
+        if (!failed.hasNonNull("findings")) {
+            return false;
+        }
         List<String> kept = RunningCluster.table(
                 office.status(failed.path("findings").asString()).orElseThrow(), "spot_check");
-        return kept.containsAll(shown) && report.contains("found " + kept.size() + " rows");
+        assertThat(kept).containsAll(shown);
+        assertThat(report).contains("found " + kept.size() + " rows");
+        return true;
     }
 
     @Test

@@ -25,6 +25,7 @@ import reckon.schedule.direct.HostedRun;
 import reckon.schedule.direct.Inquest;
 import reckon.sql.bind.Checks;
 import reckon.sql.database.Types;
+import reckon.sql.index.KeyOrigins;
 import reckon.sql.script.Script;
 
 /** Does for one execution what its director decides. The scheduler's thread calls it, and planning is done on another. */
@@ -129,7 +130,7 @@ final class LiveRun implements HostedRun {
             return Optional.of(ChecksAlone.plan(plan.revisable(), sources, inquest.trying()));
         }
         var bare = new BareChecks(Checks.bareLinesIn(inquest.error())::contains, Types::fieldNames);
-        return Optional.of(ChecksAlone.planRowsOf(checksIn(inquest.error()), bare, plan.revisable(), sources))
+        return Optional.of(ChecksAlone.planRowsOf(checksIn(inquest.error()), bare, (steps, name) -> new KeyOrigins(steps).picksByChance(name), plan.revisable(), sources))
                 .filter(rows -> !rows.planned().plan().tables().isEmpty());
     }
 

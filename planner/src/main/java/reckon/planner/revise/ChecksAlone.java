@@ -2,6 +2,8 @@ package reckon.planner.revise;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import reckon.plan.Lists;
@@ -21,23 +23,28 @@ public final class ChecksAlone {
         return plan(run, sources, whole -> only(whole, checks));
     }
 
-    /** Writes the rows of these named checks and of the failed bare ones as tables, and fails on none. */
-    public static Revisable.Plan planRowsOf(List<String> names, BareChecks bare, Revisable run, List<Source> sources) {
-        return plan(
-                run,
-                sources,
-                whole -> bare.addTo(new Pipeline(
-                        whole.sources(),
-                        Lists.map(
-                                whole.steps(),
-                                step -> new Step(
-                                        step.name(),
-                                        names.contains(step.name()) ? Role.OUTPUT : Role.VIEW,
-                                        step.body(),
-                                        step.line())),
-                        whole.nextColumnId(),
-                        List.of(),
-                        whole.claimed())));
+    /**
+     * Writes the rows of these named checks and of the failed bare ones as tables, and fails on none.
+     *
+     * @param isDrawn whether a random value chooses the rows of a step. This plan would draw others, so it gets no table.
+     */
+    public static Revisable.Plan planRowsOf(
+            List<String> names,
+            BareChecks bare,
+            BiPredicate<List<Step>, String> isDrawn,
+            Revisable run,
+            List<Source> sources) {
+        return plan(run, sources, whole -> {
+            Pipeline all = bare.addTo(withTables(whole, step -> names.contains(step.name())));
+            return withTables(all, step -> step.role() == Role.OUTPUT && !isDrawn.test(all.steps(), step.name()));
+        });
+    }
+
+    private static Pipeline withTables(Pipeline whole, Predicate<Step> isTable) {
+        List<Step> steps = Lists.map(
+                whole.steps(),
+                step -> new Step(step.name(), isTable.test(step) ? Role.OUTPUT : Role.VIEW, step.body(), step.line()));
+        return new Pipeline(whole.sources(), steps, whole.nextColumnId(), List.of(), whole.claimed());
     }
 
     private static Revisable.Plan plan(Revisable run, List<Source> sources, UnaryOperator<Pipeline> part) {
