@@ -154,15 +154,44 @@ class UndeclaredColumnsTest {
         engine.check(READS_V.formatted(""), InProcess.OPTIONS);
     }
 
-    @Test
-    void norThoseOfTwoSources() throws IOException {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT v FROM a UNION SELECT v FROM b",
+                "SELECT v FROM a EXCEPT SELECT v FROM b",
+                "SELECT v, count(*) FROM (FROM a UNION ALL FROM b) GROUP BY v",
+                "SELECT count(DISTINCT v) FROM (FROM a UNION ALL FROM b)",
+                "SELECT DISTINCT ON (v) id FROM (FROM a UNION ALL FROM b)",
+                "SELECT a.id FROM a JOIN (SELECT v AS tariff FROM b) ON v = tariff",
+                "SELECT id FROM a WHERE v IN (SELECT max(v) FROM b)",
+                "SELECT coalesce(a.v, 0) <> b.v FROM a JOIN b USING (id)",
+                "SELECT a.id FROM a JOIN b USING (v) LIMIT 100 PERCENT"
+            })
+    void norThoseOfTwoSources(String query) throws IOException {
         column("a.csv", "1.1");
         column("b.csv", "1.10");
-        ExpectedToFail.because(
-                "each source's spellings are judged apart",
-                () -> assertThatThrownBy(
-                                () -> admit("CREATE TABLE t AS SELECT v FROM 'a.csv' UNION SELECT v FROM 'b.csv'"))
-                        .hasMessageContaining("types"));
+        String sql = "CREATE VIEW a AS FROM read_csv('a.csv'%s); CREATE VIEW b AS FROM read_csv('b.csv'%1$s);"
+                + " CREATE TABLE t AS " + query;
+        assertThatThrownBy(() -> admit(sql.formatted("")))
+                .hasMessageContainingAll("read_csv('a.csv')", "read_csv('b.csv')", "or VARCHAR");
+        var _ = admit(sql.formatted(", types = {v: 'DECIMAL(9, 2)'}"));
+        column("b.csv", "1.2");
+        var _ = admit(sql.formatted(""));
+    }
+
+    @Test
+    void codesOfTwoSourcesStayApartOnceDeclaredAndAmountsNeedNoDeclaration() throws IOException {
+        column("a.csv", "1.1");
+        column("b.csv", "1.10");
+        String codes = "CREATE TABLE t AS SELECT v FROM read_csv('a.csv', %s) UNION SELECT v FROM read_csv('b.csv', %1$s)"
+                .formatted("types = {v: 'VARCHAR'}");
+        var _ = admit(codes);
+        assertThat(RunningCluster.rows("FROM '" + engine.run(codes, InProcess.OPTIONS).output() + "/t/*.parquet'"))
+                .containsExactlyInAnyOrder("1.1", "1.10");
+        var _ = admit("""
+                CREATE TABLE t AS SELECT id, sum(v), max(v) FROM (FROM 'a.csv' UNION ALL FROM 'b.csv') GROUP BY id;
+                CREATE TABLE u AS SELECT a.v, b.v AS w, a.v * 2 = b.v FROM 'a.csv' a JOIN 'b.csv' b ON a.id = b.id AND a.v < b.v
+                GROUP BY ALL""");
     }
 
     @Test

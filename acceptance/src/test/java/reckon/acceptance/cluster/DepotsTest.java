@@ -63,6 +63,23 @@ class DepotsTest {
     }
 
     @Test
+    void aBillNeedsOnlyTheKeysOfAStructThatItReads() throws IOException {
+        write("parts/a.json", "{\"id\":1,\"Fee\":{\"a\":5},\"legs\":[{\"km\":2}]}\n");
+        String sql = """
+                CREATE VIEW v AS FROM read_json('parts/*.json',
+                    columns = {id: 'INT', Fee: 'STRUCT(a INT, tag VARCHAR)', legs: 'STRUCT(km INT, via VARCHAR)[]'});
+                CREATE TABLE parts AS SELECT id, %s FROM (SELECT *, unnest(legs) AS leg FROM v WHERE fee.A > 0);
+                CREATE UNIQUE INDEX parts_ids ON parts (id);
+                """;
+        for (String read : List.of("fee.tag", "fee", "to_json(fee)", "leg.km, leg.via", "legs")) {
+            assertThat(cluster.run("parts", sql.formatted(read)).json().path("error").asString())
+                    .contains(read.contains("fee") ? "['fee.tag']" : "['legs.via']");
+        }
+        assertThat(table(cluster.run("parts", sql.formatted("fee.a * leg.km")).expect(0).json(), "parts"))
+                .containsExactly("1,10");
+    }
+
+    @Test
     void nestedJsonIsExactAndTheReferenceAgreesByItself() throws IOException {
         write("kafka/depot=7/a.json", """
                 {"id":1,"Fee":{"amount":1234567890123456.78,"tags":{"a":1}},"legs":[{"km":1.5},null],"raw":{"x": 1.0}}

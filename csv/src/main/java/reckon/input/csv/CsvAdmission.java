@@ -78,6 +78,11 @@ final class CsvAdmission implements Settled, Guessed {
                         guess.samples());
     }
 
+    @Override
+    public Optional<Integer> paddingOf(String column) {
+        return Optional.ofNullable(paddings.get(Layout.keyOf(column)));
+    }
+
     private List<Layout.Field> votesOn(Source.Field field) {
         return votes.getOrDefault(Layout.keyOf(field.name()), List.of());
     }

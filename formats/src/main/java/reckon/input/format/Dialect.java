@@ -26,7 +26,7 @@ public interface Dialect {
     /**
      * How a pipeline that bills reads the same text files.
      *
-     * @param read the {@link Layout#keyOf keys} of the columns that it reads
+     * @param read the {@link Layout#keyOf keys} of the columns that it reads, or of their parts, as in {@code fee.amount}
      */
     default Dialect forBilling(Set<String> read) {
         return this;

@@ -20,6 +20,9 @@ public interface Guessed {
     /** By name, for the columns that were detected as text. */
     Map<String, Guess> reasonsForText();
 
+    /** To how many decimals a guessed fraction is filled with zeros. */
+    Optional<Integer> paddingOf(String column);
+
     /** For a text, the type that some of the files show, if any. */
     Type likeliestTypeOf(Source.Field field);
 

@@ -244,10 +244,11 @@ public final class Catalog implements AutoCloseable {
                         .noneMatch(source -> source.spec().format().isText())) {
             return pipeline;
         }
+        ReadKeys used = new ReadKeys(pipeline);
         for (Source source : Lists.filter(read.get(), any -> any.spec().format().isText())) {
             Set<String> keys = billed.computeIfAbsent(source.spec(), _ -> ConcurrentHashMap.newKeySet());
             if (!input.trustsGuesses()) {
-                source.fields().forEach(field -> keys.add(Layout.keyOf(field.name())));
+                source.fields().forEach(field -> keys.addAll(used.of(source.spec(), field.name())));
             }
         }
         return pipeline.withSources(Lists.map(pipeline.sources(), this::asBilled));
@@ -319,9 +320,17 @@ public final class Catalog implements AutoCloseable {
                 .flatMap(source -> admitted(source).stream()
                         .flatMap(found -> found.undeclared().refusals(source, pipeline.bills(), sql)))
                 .toList();
+        refusals = refusals.isEmpty() ? refusalsOfMeetingCodes(pipeline) : refusals;
         if (!refusals.isEmpty() && !input.trustsGuesses() && !input.runExists()) {
             throw new ReckonException(USAGE, String.join("\n", refusals));
         }
+    }
+
+    private List<String> refusalsOfMeetingCodes(Pipeline pipeline) {
+        List<MeetingCodes.Padded> codes = MeetingCodes.in(
+                pipeline,
+                (source, column) -> admitted(source).flatMap(found -> found.undeclared().paddingOf(column)));
+        return Lists.map(codes, code -> admitted(code.source()).orElseThrow().undeclared().refusalOf(code));
     }
 
     /**

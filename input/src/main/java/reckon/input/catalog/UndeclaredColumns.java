@@ -56,6 +56,21 @@ record UndeclaredColumns(ReadOptions options, Optional<Guessed> columns, Map<Str
         return adviceFor(read.spec(), doubtful).map(advice -> facts + reason + advice);
     }
 
+    /** If the column is a guessed fraction. */
+    Optional<Integer> paddingOf(String column) {
+        return columns.flatMap(files -> files.paddingOf(column)).filter(_ -> !keys.containsKey(column));
+    }
+
+    String refusalOf(MeetingCodes.Padded code) {
+        Source.Field field = Lists.filter(code.source().fields(), each -> each.name().equals(code.column()))
+                .getFirst();
+        Advice advice = new Advice(true);
+        advice.addColumn(field, guessOf(field).orElseThrow());
+        return factOf(field)
+                + "It is matched with a column that is filled with zeros otherwise, and as numbers, 1.1 is 1.10. "
+                + advice.sentences(code.source().spec());
+    }
+
     /** A folder's key such as {@code paid=true} is a text in other engines too. */
     private boolean misleadsAReport(Source.Field field) {
         return !upTo(keys.containsKey(field.name()) ? Content.NUMBERS : Content.UNREAD_VALUES, List.of(field))
@@ -89,7 +104,7 @@ record UndeclaredColumns(ReadOptions options, Optional<Guessed> columns, Map<Str
         if (doubtful.isEmpty()) {
             return Optional.empty();
         }
-        Advice advice = new Advice();
+        Advice advice = new Advice(false);
         for (Source.Field field : doubtful) {
             if (keys.containsKey(field.name())) {
                 advice.addKey(field, guessOf(field).orElseThrow());
@@ -97,10 +112,7 @@ record UndeclaredColumns(ReadOptions options, Optional<Guessed> columns, Map<Str
                 advice.addColumn(field, guessOf(field).orElseThrow());
             }
         }
-        return Optional.of("Declare each type, as VARCHAR if text is meant. "
-                + String.join("", Lists.distinct(advice.notes))
-                + "Give %s(%s) these options, in place of any of the same names:\n  %s"
-                        .formatted(spec.format().function(), Sql.commas(spec.globs(), Sql::literal), advice.line()));
+        return Optional.of(advice.sentences(spec));
     }
 
     /** @param fields all that the source has */
@@ -128,6 +140,20 @@ record UndeclaredColumns(ReadOptions options, Optional<Guessed> columns, Map<Str
         private final Map<String, String> spelling = new TreeMap<>();
         private final List<String> nulls = new ArrayList<>();
         private final List<String> notes = new ArrayList<>();
+
+        /** Whether another column shows that these may have codes. */
+        private final boolean meetsCodes;
+
+        Advice(boolean meetsCodes) {
+            this.meetsCodes = meetsCodes;
+        }
+
+        String sentences(SourceSpec spec) {
+            return "Declare each type, as VARCHAR if text is meant. "
+                    + String.join("", Lists.distinct(notes))
+                    + "Give %s(%s) these options, in place of any of the same names:\n  %s"
+                            .formatted(spec.format().function(), Sql.commas(spec.globs(), Sql::literal), line());
+        }
 
         /** No option says how a folder is spelt. */
         void addKey(Source.Field key, Guess guess) {
@@ -168,8 +194,9 @@ record UndeclaredColumns(ReadOptions options, Optional<Guessed> columns, Map<Str
 
         private void put(Map<String, String> into, Source.Field field, Declaration found) {
             Type type = found.type();
-            into.put(field.name(), type.sql() + (found.mayBeCodes() ? " or VARCHAR" : ""));
-            if (found.mayBeCodes()) {
+            boolean mayBeCodes = meetsCodes || found.mayBeCodes();
+            into.put(field.name(), type.sql() + (mayBeCodes ? " or VARCHAR" : ""));
+            if (mayBeCodes) {
                 notes.add("Only you can tell whether " + Sql.identifier(field.name())
                         + " has codes, so keep one of its two types. ");
             } else if (type.equals(Type.VARCHAR)) {

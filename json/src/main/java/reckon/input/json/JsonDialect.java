@@ -62,9 +62,15 @@ public record JsonDialect(
     /** Which rows are rejects must depend neither on what is read, nor on whether the run is made again. */
     @Override
     public JsonDialect forBilling(Set<String> read) {
-        List<Layout.Field> needed =
-                Lists.filter(columns, column -> rejects != Rejects.FAIL || read.contains(Layout.keyOf(column.name())));
-        return new JsonDialect(columns, dateFormat, timestampFormat, rejects, keys.requiring(needed));
+        RequiredKeys required = keys.requiring(
+                columns,
+                path -> rejects != Rejects.FAIL
+                        || read.stream().anyMatch(key -> holds(key, path) || holds(path, key)));
+        return new JsonDialect(columns, dateFormat, timestampFormat, rejects, required);
+    }
+
+    private static boolean holds(String outer, String path) {
+        return (path + ".").startsWith(outer + ".");
     }
 
     List<String> names() {

@@ -3,6 +3,7 @@ package reckon.input.json;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.input.format.Layout;
@@ -34,8 +35,8 @@ public record RequiredKeys(List<String> optional, List<String> required) {
         return new RequiredKeys(options.unionByName() ? all : named, List.of());
     }
 
-    RequiredKeys requiring(List<Layout.Field> columns) {
-        return new RequiredKeys(optional, Lists.filter(pathsOf(columns), path -> !optional.contains(path)));
+    RequiredKeys requiring(List<Layout.Field> columns, Predicate<String> isRead) {
+        return new RequiredKeys(optional, Lists.filter(pathsOf(columns), path -> isRead.test(path) && !optional.contains(path)));
     }
 
     private static List<String> pathsOf(List<Layout.Field> columns) {
