@@ -17,7 +17,10 @@ A fraction has the padding *p* if it is written with *p* decimals, or with more 
 The samples choose *p*, and a later value with another fails the run and asks for the type. If all samples have two decimals and none ends in 0, both would do, and we take 2.
 The first idea was the shortest length among the samples. That would fail random doubles, whose rare short values come after the sample.
 
-Whole numbers are exempt, as they were within a file, so `2` and `2.0` are one. Two sources have two paddings, so a union of them can still merge codes. That is a known issue.
+Whole numbers are exempt, as they were within a file, so `2` and `2.0` are one. Two sources have two paddings, and are [refused where they meet as keys](bugs/codes-of-two-sources-merge.md).
+
+A late `9.5` below a sample of only `9.99` still fails a report, since both paddings fit the sample. Taking the other would fail a late `12.50`. Letting each scan settle it would merge `1.1` of one file with `1.10` of another, which is worse than a refusal.
+A sound answer needs each task to report what it saw, and its stored rows and checkpoints to carry that. We weighed that for 0.20.0, and did not build it.
 
 ## Totals
 
@@ -32,8 +35,7 @@ Among thousands of records of `Total Oil`, one is such a sum by chance. So a lab
 | Bound | Beyond it |
 |---|---|
 | 500 tests in one piece of a file | The file is refused, and `only_records` is the way on. |
-| A label must start in a line's first 48 bytes, unless the first field is empty | The line is a record. |
-| The lines above have ten times the suspect's amounts, counting credits as positive | The line is a record, so a total that credits have nearly cancelled passes. |
+| The lines above have ten times the suspect's amounts, counting credits as positive | The line is a record, unless it has a label and [is their sum](bugs/total-among-credits-or-with-a-late-label.md). A label with further words counts for that only in a file's first MiB. |
 
 The new test also showed that a total was missed if a record above it had a label in the same column, as `Total Oil` in the first. Such records were left out of the sum. Both sums are tried now.
 

@@ -183,10 +183,12 @@ class UndeclaredColumnsTest {
     void codesOfTwoSourcesStayApartOnceDeclaredAndAmountsNeedNoDeclaration() throws IOException {
         column("a.csv", "1.1");
         column("b.csv", "1.10");
-        String codes = "CREATE TABLE t AS SELECT v FROM read_csv('a.csv', %s) UNION SELECT v FROM read_csv('b.csv', %1$s)"
-                .formatted("types = {v: 'VARCHAR'}");
+        String codes =
+                "CREATE TABLE t AS SELECT v FROM read_csv('a.csv', %s) UNION SELECT v FROM read_csv('b.csv', %1$s)"
+                        .formatted("types = {v: 'VARCHAR'}");
         var _ = admit(codes);
-        assertThat(RunningCluster.rows("FROM '" + engine.run(codes, InProcess.OPTIONS).output() + "/t/*.parquet'"))
+        assertThat(RunningCluster.rows(
+                        "FROM '" + engine.run(codes, InProcess.OPTIONS).output() + "/t/*.parquet'"))
                 .containsExactlyInAnyOrder("1.1", "1.10");
         var _ = admit("""
                 CREATE TABLE t AS SELECT id, sum(v), max(v) FROM (FROM 'a.csv' UNION ALL FROM 'b.csv') GROUP BY id;

@@ -226,13 +226,16 @@ class CsvEndLinesTest extends InputFixture {
         input.write("a.csv", file.formatted(6));
         assertFails(DATA, () -> input.scan(input.pin("a.csv"), "kg"), "is the total");
         input.write("a.csv", file.formatted(8));
-        assertThat(input.scan(input.pin("a.csv"), "kg")).hasSize((int) file.lines().count() - 1);
+        assertThat(input.scan(input.pin("a.csv"), "kg"))
+                .hasSize((int) file.lines().count() - 1);
     }
 
     @Test
     void aKindOfRecordCalledTotalMayMeetASumAmongCredits() throws Exception {
         String group = "a,100\nb,-100\ntotal,1\n";
-        input.write("a.csv", "kind,kg\n" + "c,50\n".repeat(9) + group.repeat(50) + "c,-495\ntotal,5\n" + "d,7\n".repeat(20));
+        input.write(
+                "a.csv",
+                "kind,kg\n" + "c,50\n".repeat(9) + group.repeat(50) + "c,-495\ntotal,5\n" + "d,7\n".repeat(20));
         assertThat(input.scan(input.pin("a.csv"), "kg")).hasSize(181);
     }
 

@@ -72,10 +72,17 @@ class DepotsTest {
                 CREATE UNIQUE INDEX parts_ids ON parts (id);
                 """;
         for (String read : List.of("fee.tag", "fee", "to_json(fee)", "leg.km, leg.via", "legs")) {
-            assertThat(cluster.run("parts", sql.formatted(read)).json().path("error").asString())
+            assertThat(cluster.run("parts", sql.formatted(read))
+                            .json()
+                            .path("error")
+                            .asString())
                     .contains(read.contains("fee") ? "['fee.tag']" : "['legs.via']");
         }
-        assertThat(table(cluster.run("parts", sql.formatted("fee.a * leg.km")).expect(0).json(), "parts"))
+        assertThat(table(
+                        cluster.run("parts", sql.formatted("fee.a * leg.km"))
+                                .expect(0)
+                                .json(),
+                        "parts"))
                 .containsExactly("1,10");
     }
 

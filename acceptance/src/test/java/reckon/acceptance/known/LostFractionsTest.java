@@ -47,7 +47,8 @@ class LostFractionsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SELECT product(gross) AS x FROM o", "SELECT gross * 3 * f AS x FROM o, repeat(1 / 3, 1) r(f)"})
+    @ValueSource(
+            strings = {"SELECT product(gross) AS x FROM o", "SELECT gross * 3 * f AS x FROM o, repeat(1 / 3, 1) r(f)"})
     void aBillWhoseFractionIsLostIsRefused(String price) {
         String tax = "CREATE TABLE t AS SELECT round(%s - %1$s / 1.2, 2)::DECIMAL(9, 2) FROM (" + price + ")";
         assertThatCode(() -> engine.plan(BILL + tax.formatted("x"), InProcess.OPTIONS))

@@ -21,7 +21,9 @@ class AfterAFailedCheckTest {
 
         boolean keeps = keepsWhatItFound(office, "drawn", "random() < 0.001");
 
-        ExpectedToFail.because("they would be drawn again, so none are kept", () -> assertThat(keeps).isTrue());
+        ExpectedToFail.because(
+                "they would be drawn again, so none are kept",
+                () -> assertThat(keeps).isTrue());
     }
 
     @Test
@@ -34,7 +36,9 @@ class AfterAFailedCheckTest {
         assertThat(failed.path("error").asString()).contains("spot_check", "small", "drawn");
         JsonNode findings = office.status(failed.path("findings").asString()).orElseThrow();
         assertThat(RunningCluster.table(findings, "small")).hasSize(3);
-        JsonNode kept = office.call(List.of("output", failed.path("findings").asString(), "--json")).expect(0).json();
+        JsonNode kept = office.call(List.of("output", failed.path("findings").asString(), "--json"))
+                .expect(0)
+                .json();
         assertThat(kept.path("tables").propertyNames()).containsExactly("small");
     }
 

@@ -129,7 +129,8 @@ class RepeatedNumbersTest {
                         + " JOIN (SELECT DISTINCT customer FROM addresses) USING (customer)"
             })
     void inputThatOnlyChoseTheInvoicesHasNoneOfTheirLines(String invoices) {
-        String sql = INPUT + "CREATE TABLE t AS FROM (SELECT next_number('INV', row_number() OVER (ORDER BY customer)) AS no, *"
+        String sql = INPUT
+                + "CREATE TABLE t AS FROM (SELECT next_number('INV', row_number() OVER (ORDER BY customer)) AS no, *"
                 + " FROM (" + invoices + ")) JOIN %s USING (customer)";
         assertThatThrownBy(() -> engine.run(sql.formatted("addresses"), SPREAD))
                 .hasMessageContaining("gives 2 rows the number 2 of series INV");

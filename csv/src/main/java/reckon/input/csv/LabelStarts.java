@@ -13,8 +13,8 @@ final class LabelStarts {
     private static final long SMALL_LETTERS = 0x2020202020202020L;
 
     private static final int[] STARTS = Stream.of(
-                    "tota", "summ", "suma", "sum ", "sum,", "sum;", "sum:", "sum|", "sum\t", "sum\n", "sum\r", "sum\"", "somm", "gesa", "ebni",
-                    "raze", "celk", "итого", "Итого", "ИТОГО", "合計", "合计", "总计")
+                    "tota", "summ", "suma", "sum ", "sum,", "sum;", "sum:", "sum|", "sum\t", "sum\n", "sum\r", "sum\"",
+                    "somm", "gesa", "ebni", "raze", "celk", "итого", "Итого", "ИТОГО", "合計", "合计", "总计")
             .mapToInt(word -> ByteBuffer.wrap(word.getBytes(UTF_8))
                             .order(ByteOrder.LITTLE_ENDIAN)
                             .getInt()

@@ -92,7 +92,10 @@ public final class TotalsLine {
         int slot = text.hashCode() & (RECENT.length - 1);
         Judged known = RECENT[slot];
         if (known == null || !known.text().equals(text)) {
-            known = new Judged(text, LABEL.matcher(text).matches(), BARE_LABEL.matcher(text).matches());
+            known = new Judged(
+                    text,
+                    LABEL.matcher(text).matches(),
+                    BARE_LABEL.matcher(text).matches());
             RECENT[slot] = known;
         }
         return known;

@@ -329,8 +329,11 @@ public final class Catalog implements AutoCloseable {
     private List<String> refusalsOfMeetingCodes(Pipeline pipeline) {
         List<MeetingCodes.Padded> codes = MeetingCodes.in(
                 pipeline,
-                (source, column) -> admitted(source).flatMap(found -> found.undeclared().paddingOf(column)));
-        return Lists.map(codes, code -> admitted(code.source()).orElseThrow().undeclared().refusalOf(code));
+                (source, column) ->
+                        admitted(source).flatMap(found -> found.undeclared().paddingOf(column)));
+        return Lists.map(
+                codes,
+                code -> admitted(code.source()).orElseThrow().undeclared().refusalOf(code));
     }
 
     /**

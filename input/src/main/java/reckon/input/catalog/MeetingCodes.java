@@ -32,8 +32,22 @@ final class MeetingCodes {
 
     /** Each gives a value of its first argument. */
     private static final Set<String> PICKS = Set.of(
-            "min", "max", "any_value", "first", "last", "mode", "arg_min", "arg_max", "min_by", "max_by", "lag", "lead",
-            "first_value", "last_value", "nth_value", "list");
+            "min",
+            "max",
+            "any_value",
+            "first",
+            "last",
+            "mode",
+            "arg_min",
+            "arg_max",
+            "min_by",
+            "max_by",
+            "lag",
+            "lead",
+            "first_value",
+            "last_value",
+            "nth_value",
+            "list");
 
     /** For each column, one of each padding among those whose values it has. */
     private final Map<Column, SortedMap<Integer, Padded>> codes = new HashMap<>();
@@ -53,7 +67,8 @@ final class MeetingCodes {
      */
     static List<Padded> in(Pipeline pipeline, BiFunction<Source, String, Optional<Integer>> paddings) {
         MeetingCodes search = new MeetingCodes(pipeline, paddings);
-        pipeline.steps().forEach(step -> step.body().operators().toList().reversed().forEach(search::follow));
+        pipeline.steps()
+                .forEach(step -> step.body().operators().toList().reversed().forEach(search::follow));
         return search.found;
     }
 
@@ -76,8 +91,9 @@ final class MeetingCodes {
             case Rel.Project project -> project.assignments().forEach(this::assign);
             case Rel.Unnest unnest -> unnest.lists().forEach(this::assign);
             case Rel.Union union ->
-                union.branches().forEach(branch -> Assignment.pairs(union.columns(), branch.columns())
-                        .forEach(this::assign));
+                union.branches()
+                        .forEach(branch -> Assignment.pairs(union.columns(), branch.columns())
+                                .forEach(this::assign));
             case Rel.Filter filter -> compare(filter.predicate());
             case Rel.Join join -> {
                 compare(join.condition());
@@ -119,7 +135,8 @@ final class MeetingCodes {
     }
 
     private void compare(Expr value) {
-        if (value instanceof Expr.In || (value instanceof Expr.Compare test && EQUALITIES.contains(test.comparison()))) {
+        if (value instanceof Expr.In
+                || (value instanceof Expr.Compare test && EQUALITIES.contains(test.comparison()))) {
             meet(value.operands());
         }
         value.operands().forEach(this::compare);

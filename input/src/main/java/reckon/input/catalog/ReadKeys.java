@@ -100,7 +100,9 @@ final class ReadKeys {
 
     /** Each {@code unnest} takes the length of its list, which needs no key. */
     private void use(Expr value) {
-        if (value instanceof Expr.Call call && call.function().equals("len") && call.arguments().getFirst() instanceof Expr.Ref) {
+        if (value instanceof Expr.Call call
+                && call.function().equals("len")
+                && call.arguments().getFirst() instanceof Expr.Ref) {
             return;
         }
         partOf(value).ifPresentOrElse(used::add, () -> value.operands().forEach(this::use));

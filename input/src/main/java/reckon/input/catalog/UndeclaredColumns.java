@@ -62,7 +62,8 @@ record UndeclaredColumns(ReadOptions options, Optional<Guessed> columns, Map<Str
     }
 
     String refusalOf(MeetingCodes.Padded code) {
-        Source.Field field = Lists.filter(code.source().fields(), each -> each.name().equals(code.column()))
+        Source.Field field = Lists.filter(
+                        code.source().fields(), each -> each.name().equals(code.column()))
                 .getFirst();
         Advice advice = new Advice(true);
         advice.addColumn(field, guessOf(field).orElseThrow());

@@ -64,8 +64,7 @@ public record JsonDialect(
     public JsonDialect forBilling(Set<String> read) {
         RequiredKeys required = keys.requiring(
                 columns,
-                path -> rejects != Rejects.FAIL
-                        || read.stream().anyMatch(key -> holds(key, path) || holds(path, key)));
+                path -> rejects != Rejects.FAIL || read.stream().anyMatch(key -> holds(key, path) || holds(path, key)));
         return new JsonDialect(columns, dateFormat, timestampFormat, rejects, required);
     }
 

@@ -36,7 +36,8 @@ public record RequiredKeys(List<String> optional, List<String> required) {
     }
 
     RequiredKeys requiring(List<Layout.Field> columns, Predicate<String> isRead) {
-        return new RequiredKeys(optional, Lists.filter(pathsOf(columns), path -> isRead.test(path) && !optional.contains(path)));
+        return new RequiredKeys(
+                optional, Lists.filter(pathsOf(columns), path -> isRead.test(path) && !optional.contains(path)));
     }
 
     private static List<String> pathsOf(List<Layout.Field> columns) {

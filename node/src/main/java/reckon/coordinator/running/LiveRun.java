@@ -130,7 +130,12 @@ final class LiveRun implements HostedRun {
             return Optional.of(ChecksAlone.plan(plan.revisable(), sources, inquest.trying()));
         }
         var bare = new BareChecks(Checks.bareLinesIn(inquest.error())::contains, Types::fieldNames);
-        return Optional.of(ChecksAlone.planRowsOf(checksIn(inquest.error()), bare, (steps, name) -> new KeyOrigins(steps).picksByChance(name), plan.revisable(), sources))
+        return Optional.of(ChecksAlone.planRowsOf(
+                        checksIn(inquest.error()),
+                        bare,
+                        (steps, name) -> new KeyOrigins(steps).picksByChance(name),
+                        plan.revisable(),
+                        sources))
                 .filter(rows -> !rows.planned().plan().tables().isEmpty());
     }
 

@@ -102,7 +102,8 @@ public enum Origin {
         }
         if (IRRATIONAL.contains(function)
                 || origins.contains(MEASURED)
-                || arguments.stream().noneMatch(argument -> hasNumber(argument.expr().type()))) {
+                || arguments.stream()
+                        .noneMatch(argument -> hasNumber(argument.expr().type()))) {
             return MEASURED;
         }
         return worst(origins) == GIVEN && STATISTICS.contains(function) ? MEASURED : LOST;

@@ -47,7 +47,8 @@ public record OtherCalls(ExactValues values) {
                 || has(template, UNDIVIDED_BODY)
                 || (worst != Origin.MEASURED && has(template, COMPUTING_BODY));
         if (worst == Origin.GIVEN && !givesFormula && has(template, "lambda ")) {
-            boolean keepsDigits = has(template, KEEPING_BODY) || functionOf(template).endsWith("filter");
+            boolean keepsDigits =
+                    has(template, KEEPING_BODY) || functionOf(template).endsWith("filter");
             return Value.of(
                     plain, has(template, ROUNDED_BODY) ? Origin.ROUNDED : keepsDigits ? worst : Origin.MEASURED);
         }

@@ -105,7 +105,8 @@ final class TwinColumns {
         if (expr instanceof Expr.Call call && call.function().equals("/")) {
             return call.arguments().stream().allMatch(this::isNarrow);
         }
-        return (expr instanceof Expr.Literal literal && String.valueOf(literal.text()).matches("-?\\d{1,15}(\\.0)?"))
+        return (expr instanceof Expr.Literal literal
+                        && String.valueOf(literal.text()).matches("-?\\d{1,15}(\\.0)?"))
                 || (expr instanceof Expr.Ref ref && narrow.contains(ref.column()))
                 || expr.type().kind().name().matches("U?(TINYINT|SMALLINT|INTEGER)");
     }

@@ -59,7 +59,9 @@ public final class Twins {
     public List<SortKey> current(List<SortKey> order) {
         return TwinColumns.sorted(
                 order,
-                column -> originOf(column).isQuotient() && originOf(column) != Origin.MIXED && !columns.sortsAsItIs(column)
+                column -> originOf(column).isQuotient()
+                                && originOf(column) != Origin.MIXED
+                                && !columns.sortsAsItIs(column)
                         ? columns.twinOf(column).orElse(current(column))
                         : current(column));
     }

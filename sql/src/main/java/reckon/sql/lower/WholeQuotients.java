@@ -186,9 +186,11 @@ public final class WholeQuotients {
     private List<Origin> scanned(JsonNode node) {
         if (!Nodes.function(node).equals("seq_scan")) {
             // DuckDB has computed the arguments, so any of their DOUBLEs may have been a quotient.
-            boolean takesDoubles = Nodes.all(node.path("parameters")).stream().anyMatch(type -> Nodes.text(type, "id").equals("DOUBLE"));
+            boolean takesDoubles = Nodes.all(node.path("parameters")).stream()
+                    .anyMatch(type -> Nodes.text(type, "id").equals("DOUBLE"));
             return node.path("children").isEmpty()
-                    ? Collections.nCopies(node.path("column_indexes").size(), takesDoubles ? carried(Origin.LOST) : unknown)
+                    ? Collections.nCopies(
+                            node.path("column_indexes").size(), takesDoubles ? carried(Origin.LOST) : unknown)
                     : List.of();
         }
         List<Origin> table = tables.apply(PlanReader.table(node));

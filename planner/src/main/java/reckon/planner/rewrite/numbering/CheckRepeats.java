@@ -63,20 +63,26 @@ public final class CheckRepeats {
             shown.add(Lists.filter(
                     tagged.get(shown.size()).paths(), path -> step.role() == Role.OUTPUT && !path.collected()));
         }
-        boolean standsAlone =
-                shown.stream().flatMap(List::stream).anyMatch(path -> path.copies().areNone() && path.complete());
+        boolean standsAlone = shown.stream()
+                .flatMap(List::stream)
+                .anyMatch(path -> path.copies().areNone() && path.complete());
         List<Rel> everywhere = new ArrayList<>();
         List<Rel> withTotals = new ArrayList<>();
-        boolean isInDoubt = shown.stream().flatMap(List::stream).anyMatch(path -> path.copies().areMatches());
+        boolean isInDoubt = shown.stream()
+                .flatMap(List::stream)
+                .anyMatch(path -> path.copies().areMatches());
         boolean seeksInvoices = !standsAlone
                 && IntStream.range(0, shown.size())
-                        .noneMatch(i -> shown.get(i).stream().anyMatch(path -> joinsTotal(path, pipeline.steps().get(i))));
+                        .noneMatch(i -> shown.get(i).stream()
+                                .anyMatch(path ->
+                                        joinsTotal(path, pipeline.steps().get(i))));
         for (int i = 0; i < tagged.size() && isInDoubt; i++) {
             Step step = pipeline.steps().get(i);
             List<NumberPath> counted = Lists.filter(
                     shown.get(i),
                     path -> joinsTotal(path, step)
-                            || (seeksInvoices && (path.copies().areNone() || path.copies().areMatches())));
+                            || (seeksInvoices
+                                    && (path.copies().areNone() || path.copies().areMatches())));
             // What may be lines is an invoice where its number stands once, and it has a sum or heads the joined rows.
             boolean hasSum = !origin.sumsIn(step.body()).isEmpty();
             List<NumberPath> vouching = Lists.filter(

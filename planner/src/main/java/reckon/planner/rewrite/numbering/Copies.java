@@ -78,10 +78,9 @@ record Copies(boolean lines, boolean matched, boolean united, Set<Column> steady
                         Lists.join(ownKeys, Lists.filter(own, join.condition().reads()::contains)));
         if (joinsLines || (!matchesOnce && origin.hasLines(other))) {
             Copies before = asLines(own);
-            List<Column> equal = Lists.filter(
-                    otherKeys, key -> before.steady.contains(ownKeys.get(otherKeys.indexOf(key))));
-            return new Copies(
-                    true, matched, united, and(before.steady, equal), and(totals, origin.totalsIn(other)));
+            List<Column> equal =
+                    Lists.filter(otherKeys, key -> before.steady.contains(ownKeys.get(otherKeys.indexOf(key))));
+            return new Copies(true, matched, united, and(before.steady, equal), and(totals, origin.totalsIn(other)));
         }
         return new Copies(
                 lines,

@@ -117,8 +117,7 @@ final class NumberTrail {
                         List.of(
                                 new Assignment(tag, NumberTags.of(numbering.result(), numbering.series())),
                                 new Assignment(next, higher))),
-                List.of(new NumberPath(
-                        tag, List.of(new Place(numbering.result(), next, true)), false, true, atFirst)));
+                List.of(new NumberPath(tag, List.of(new Place(numbering.result(), next, true)), false, true, atFirst)));
     }
 
     /** Opaque SQL may say {@code SELECT *}, so it must not see a tag. */
@@ -154,7 +153,8 @@ final class NumberTrail {
         for (NumberPath path : arriving) {
             List<Place> places = shadows.places(path, assignments, more::add);
             if (!places.isEmpty()) {
-                paths.add(path.at(assign(more, path.tag().ref()), places).copied(copies -> copies.through(assignments)));
+                paths.add(
+                        path.at(assign(more, path.tag().ref()), places).copied(copies -> copies.through(assignments)));
             }
         }
         return paths;
@@ -194,7 +194,9 @@ final class NumberTrail {
                                     AggregateCall.of(shadow, "min", key.shadow().ref()))));
             if (!keys.isEmpty()) {
                 calls.add(AggregateCall.of(newTag(), "min", path.tag().ref()));
-                paths.add(path.at(calls.getLast().result(), keys).lossy().copied(copies -> copies.grouped(aggregate, origin)));
+                paths.add(path.at(calls.getLast().result(), keys)
+                        .lossy()
+                        .copied(copies -> copies.grouped(aggregate, origin)));
             }
             for (AggregateCall call : aggregate.calls()) {
                 given(call, path).ifPresent(value -> {
@@ -246,7 +248,8 @@ final class NumberTrail {
         Shadows shadows = new Shadows(arriving, columns);
         List<Assignment> lists = new ArrayList<>(unnest.lists());
         List<NumberPath> paths = new ArrayList<>();
-        for (NumberPath path : lossy(copied(arriving, copies -> copies.asLines(unnest.input().columns())))) {
+        for (NumberPath path :
+                lossy(copied(arriving, copies -> copies.asLines(unnest.input().columns())))) {
             List<Place> elements = new ArrayList<>();
             for (Assignment list : unnest.lists()) {
                 List<Place> own = shadows.places(path, List.of(list), shadow -> lists.add(beside(list, shadow)));
@@ -298,7 +301,11 @@ final class NumberTrail {
                     paths.add(shared);
                     added.add(shared.tag());
                 }
-                values.put(shared.tag(), path.isCounted() ? NumberTags.inBranch(path.tag().ref(), i) : path.tag().ref());
+                values.put(
+                        shared.tag(),
+                        path.isCounted()
+                                ? NumberTags.inBranch(path.tag().ref(), i)
+                                : path.tag().ref());
             }
             byBranch.add(values);
         }

@@ -137,7 +137,8 @@ final class NumberedRows {
             input.taken().addAll(input.all());
         }
         boolean looksUp = rows instanceof Rel.Join join && LOOKING_UP.contains(join.kind());
-        boolean sumsRows = rows instanceof Rel.Aggregate groups && !groups.calls().isEmpty();
+        boolean sumsRows =
+                rows instanceof Rel.Aggregate groups && !groups.calls().isEmpty();
         for (int i = 0; i < rows.inputs().size(); i++) {
             Input below = inputOf(rows.inputs().get(i));
             input.all().addAll(below.all());
