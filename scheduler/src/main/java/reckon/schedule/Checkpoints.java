@@ -115,18 +115,18 @@ final class Checkpoints {
     }
 
     /**
-     * One connection would not carry a large stage in time. But the run's own files need the link more, and after its last task
+     * One connection would not carry a large stage in time. But the run's own files have the connections first, and after its last task
      * little is left to lose.
      */
     private void storeBesideTheRun(Member member, List<Task> held) {
-        if (uploadsOf(member).size() < streamsOf(member)
-                && member.storing == 0
+        if (uploadsOf(member).size() + member.storing < streamsOf(member)
                 && !run.stages.stream().allMatch(StageState::isComplete)) {
             int count = 0;
             for (long bytes = 0; count < held.size() && bytes < NET_UPLOAD_BYTES; count++) {
                 bytes += Adoption.bytesOf(Digests.resultOf(held.get(count)));
             }
-            begin(member, held.subList(0, count), PAUSE_MILLIS / streamsOf(member));
+            boolean isLastCall = held.getFirst().stage.isComplete();
+            begin(member, held.subList(0, count), isLastCall ? 0 : PAUSE_MILLIS / streamsOf(member));
         }
     }
 
