@@ -125,7 +125,7 @@ public final class RemoteSites {
             String address, String root, String project, String timeZone, Regrouping.Lot lot) {
         return call(
                         address,
-                        TIMEOUT.multipliedBy(6),
+                        TIMEOUT.multipliedBy(2),
                         id -> new SiteMessage.AskRegrouping(id, warehouse, root, project, timeZone, lot))
                 .thenApply(answer -> answer.map(regrouped -> ((SiteMessage.Regrouped) regrouped).isStored()));
     }

@@ -19,8 +19,8 @@ import reckon.work.Scope;
 import reckon.work.Shelf;
 
 /**
- * Prepares files while its worker has no task. It uses the memory of the idle slots, so at a run's first task it stores what it
- * has, and gives the other files back.
+ * Prepares files while its worker has no task but those of small runs. It uses the memory of the idle slots, so at another run's
+ * first task it stores what it has, and gives the other files back.
  */
 final class Preparer {
     /** A run has short gaps between its stages. */
@@ -53,18 +53,16 @@ final class Preparer {
             transport.send(from, ifBusy);
             return;
         }
-        Runnable sign = SiteService.nowAndThen(() -> transport.send(from, new SiteMessage.Advancing(ifBusy.id())));
-        BooleanSupplier givesWay = () -> {
-            sign.run();
-            return !tasks.hasBeenIdleFor(IDLE);
-        };
         Thread.ofPlatform()
                 .name("prepare")
                 .stackSize(Kernel.STACK_BYTES)
                 .daemon()
                 .start(() -> SiteService.reply(transport, from, ifBusy.id(), () -> {
-                    try {
-                        return work.apply(givesWay);
+                    try (SignsOfWork signs = new SignsOfWork(() -> transport.send(from, new SiteMessage.Advancing(ifBusy.id())))) {
+                        return work.apply(() -> {
+                            signs.noteStep();
+                            return !tasks.hasBeenIdleFor(IDLE);
+                        });
                     } finally {
                         slots.release();
                     }
