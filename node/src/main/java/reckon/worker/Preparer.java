@@ -58,7 +58,8 @@ final class Preparer {
                 .stackSize(Kernel.STACK_BYTES)
                 .daemon()
                 .start(() -> SiteService.reply(transport, from, ifBusy.id(), () -> {
-                    try (SignsOfWork signs = new SignsOfWork(() -> transport.send(from, new SiteMessage.Advancing(ifBusy.id())))) {
+                    try (SignsOfWork signs =
+                            new SignsOfWork(() -> transport.send(from, new SiteMessage.Advancing(ifBusy.id())))) {
                         return work.apply(() -> {
                             signs.noteStep();
                             return !tasks.hasBeenIdleFor(IDLE);
@@ -82,7 +83,7 @@ final class Preparer {
                 Regrouping.store(
                         Shelf.of(ask.warehouse(), Scope.of(ask.project(), ask.timeZone())),
                         ask.root(),
-                        ask.lot(),
+                        ask.lot().withThreads(Math.min(ask.lot().threads(), settings.slots())),
                         scratch,
                         WorkerNode.memoryOf(settings).operatorBytesPerSlot(),
                         givesWay));

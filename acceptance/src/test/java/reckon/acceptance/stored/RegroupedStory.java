@@ -89,8 +89,8 @@ final class RegroupedStory implements AutoCloseable {
         var _ = Preparation.store(shelf, root, source, files, Map.of(), folder, 1 << 28, () -> false);
         List<Regrouping.Lot> lots = new Lots(StoredFiles.find(shelf, root, source), LOT_BYTES)
                 .due(shelf, Slicing.ofSource(planOf(bound, 300), 0).orElseThrow());
-        // So little memory gives a slice several pages.
-        lots.forEach(lot -> Regrouping.store(shelf, root, lot, folder, 100_000, () -> false));
+        // So little memory gives a slice several pages, and a lot several threads.
+        lots.forEach(lot -> Regrouping.store(shelf, root, lot.withThreads(3), folder, 10_000, () -> false));
         return lots.size();
     }
 

@@ -74,7 +74,8 @@ public final class Lots {
                         .map(StoredFiles.Part::bundle)
                         .distinct()
                         .toList(),
-                slicing);
+                slicing,
+                1);
     }
 
     private long bytesOf(List<Integer> some) {

@@ -9,6 +9,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import reckon.columns.Batch;
@@ -18,6 +20,7 @@ import reckon.columns.Pages;
 import reckon.columns.Router;
 import reckon.columns.Tally;
 import reckon.columns.Vector;
+import reckon.input.Parallel;
 import reckon.plan.Column;
 import reckon.plan.Edge;
 import reckon.plan.Lists;
@@ -46,8 +49,13 @@ public final class Regrouping {
      *
      * @param source with just their files
      * @param bundles in which they lie
+     * @param threads that it may use, each with half of a slot's memory
      */
-    public record Lot(Source source, List<String> bundles, Slicing slicing) {}
+    public record Lot(Source source, List<String> bundles, Slicing slicing, int threads) {
+        public Lot withThreads(int other) {
+            return new Lot(source, bundles, slicing, other);
+        }
+    }
 
     private record Head(Entry stored, byte[] member) {}
 
@@ -57,7 +65,7 @@ public final class Regrouping {
     private final RowNames names;
     private final Edge edge;
     private final int[] positions;
-    private final List<Head> heads = new ArrayList<>();
+    private final SortedMap<Integer, Head> heads = new ConcurrentSkipListMap<>();
 
     private Regrouping(Shelf shelf, String root, Lot lot, BooleanSupplier cancelled) {
         this.shelf = shelf;
@@ -107,28 +115,54 @@ public final class Regrouping {
                 StoredEntries.of(splits, names, shelf.index(names.group(), lot.bundles()))
                         .found(),
                 StoredEntries.Found::entry);
+        List<Boolean> finished = Parallel.map(
+                stretchesOf(entries, bufferBytes),
+                lot.threads(),
+                stretch -> route(entries, stretch, slices, bufferBytes));
+        if (finished.contains(false)) {
+            return false;
+        }
+        if (2 * heads.size() < splits.size()) {
+            throw new ReckonException(
+                    ReckonException.Kind.STORED_WORK_GONE, "Most of the rows to regroup were not found");
+        }
+        return true;
+    }
+
+    /** The entries' positions, in runs of about equal bytes. Each fills a router's buffer, or the pages would be smaller. */
+    private List<List<Integer>> stretchesOf(List<Entry> entries, long bufferBytes) {
+        long bytes = entries.stream().mapToLong(Entry::bytes).sum();
+        int count = Math.clamp(bytes / bufferBytes, 1, lot.threads());
+        List<List<Integer>> stretches = new ArrayList<>();
+        long passed = 0;
+        for (int number = 0; number < entries.size(); number++) {
+            if (passed * count >= bytes * stretches.size()) {
+                stretches.add(new ArrayList<>());
+            }
+            stretches.getLast().add(number);
+            passed += entries.get(number).bytes();
+        }
+        return stretches;
+    }
+
+    private boolean route(List<Entry> entries, List<Integer> stretch, SliceFile slices, long bufferBytes) {
         List<Column> numbered = Lists.join(edge.columns(), List.of(new Column(-1, "member", Type.INTEGER)));
         Router router = new Router(edgeOf(numbered, edge.routing().columns()), 0, slices, bufferBytes);
-        Iterator<Optional<byte[]>> fetched = shelf.read(names.group(), entries);
-        for (Entry entry : entries) {
+        Iterator<Optional<byte[]>> fetched = shelf.read(names.group(), Lists.map(stretch, entries::get));
+        for (int number : stretch) {
             if (cancelled.getAsBoolean()) {
                 return false;
             }
             fetched.next()
                     .map(StoredSplit::decode)
                     .filter(stored -> stored.head().piles() == null)
-                    .ifPresent(stored -> add(entry, stored, router));
-        }
-        if (2 * heads.size() < splits.size()) {
-            throw new ReckonException(
-                    ReckonException.Kind.STORED_WORK_GONE, "Most of the rows to regroup were not found");
+                    .ifPresent(stored -> add(number, entries.get(number), stored, router));
         }
         var _ = router.finish();
         return true;
     }
 
-    private void add(Entry entry, StoredSplit stored, Router router) {
-        int number = heads.size();
+    private void add(int number, Entry entry, StoredSplit stored, Router router) {
         Tally tally = new Tally(edge);
         BatchStream rows = Pages.decode(stored.pages().iterator(), positions, BATCH_ROWS);
         for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
@@ -137,8 +171,11 @@ public final class Regrouping {
             Arrays.fill(numbers, number);
             router.add(Batches.extend(batch, List.of(new Vector.Longs(numbers, null))));
         }
-        heads.add(new Head(
-                entry, new Member(new Member.Facts(number, stored.head(), tally.digest()), tally.counts()).encode()));
+        heads.put(
+                number,
+                new Head(
+                        entry,
+                        new Member(new Member.Facts(number, stored.head(), tally.digest()), tally.counts()).encode()));
     }
 
     private boolean write(SliceFile slices, Path scratch) {
@@ -156,8 +193,9 @@ public final class Regrouping {
                         Parts.join(slices.pagesOf(slice)),
                         StoredSplit.countOf(slices.rowsOf(slice), 0));
             }
-            heads.forEach(head -> bundle.add(
-                    head.stored().name(), head.member(), head.stored().count()));
+            heads.values()
+                    .forEach(head -> bundle.add(
+                            head.stored().name(), head.member(), head.stored().count()));
             var _ = bundle.finish();
         }
         return true;

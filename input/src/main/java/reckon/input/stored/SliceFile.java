@@ -20,7 +20,7 @@ import reckon.plan.Lists;
 import reckon.plan.ShelfHints;
 import reckon.plan.TaskPorts;
 
-/** Takes a router's pages into a local file, and gives them back by slice. */
+/** Takes routers' pages into a local file, and gives them back by slice. */
 final class SliceFile implements TaskPorts, AutoCloseable {
     private record Place(long offset, int bytes, int rows) {}
 
@@ -36,7 +36,7 @@ final class SliceFile implements TaskPorts, AutoCloseable {
     }
 
     @Override
-    public void send(int edge, int slice, byte[] page, int rows) {
+    public synchronized void send(int edge, int slice, byte[] page, int rows) {
         try {
             for (ByteBuffer left = ByteBuffer.wrap(page); left.hasRemaining(); ) {
                 var _ = file.write(left);

@@ -34,6 +34,8 @@ final class Regroupings {
     /** What is left then waits for the next pass. */
     private static final int MOST_TRIES = 4;
 
+    private static final int MOST_THREADS = 4;
+
     private static final Duration WHILE_BUSY = Duration.ofMillis(500);
 
     /** One slot of a worker. */
@@ -82,6 +84,8 @@ final class Regroupings {
         AtomicInteger done = new AtomicInteger();
         AtomicInteger failed = new AtomicInteger();
         Queue<Slot> free = new ConcurrentLinkedQueue<>(slots);
+        // Lots are few, and each takes long on one core. A worker's idle slots lend it theirs.
+        int threads = Math.clamp(Math.ceilDiv(slots.size(), Math.max(1, lots.size())), 1, MOST_THREADS);
         // Slots are taken in turn, so a lot that one worker gives back goes to another.
         var _ = Parallel.map(lots, Math.max(1, slots.size()), lot -> {
             for (int tries = 0; tries < MOST_TRIES; tries++) {
@@ -90,7 +94,7 @@ final class Regroupings {
                     break;
                 }
                 try {
-                    Optional<Boolean> isStored = slot.regroup(lot);
+                    Optional<Boolean> isStored = slot.regroup(lot.withThreads(threads));
                     isStored.ifPresent(_ -> free.add(slot));
                     if (isStored.orElse(false)) {
                         return done.incrementAndGet();
