@@ -144,14 +144,16 @@ final class PageReader extends PageInput {
     /** Some rows of a vector of plain strings without NULLs. */
     Bytes readChosenStrings(int rows, Chosen chosen) {
         at++;
-        int[] all = readOffsets(rows);
+        // Ids often have one length, and then need no offsets.
+        int[] all = page[at] == 0 ? null : readOffsets(rows);
+        int each = all == null ? readInts(1, 0)[0] : 0;
         int letters = readCount();
         int[] offsets = new int[chosen.to() - chosen.from() + 1];
         int[] starts = new int[offsets.length - 1];
         for (int i = 0; i < starts.length; i++) {
             int row = chosen.rowAt(chosen.from() + i);
-            starts[i] = all[row];
-            offsets[i + 1] = offsets[i] + all[row + 1] - all[row];
+            starts[i] = all == null ? each * row : all[row];
+            offsets[i + 1] = offsets[i] + (all == null ? each : all[row + 1] - all[row]);
         }
         byte[] data = new byte[offsets[starts.length] + Memory.SHORT_COPY_BYTES];
         for (int i = 0; i < starts.length; i++) {
@@ -159,7 +161,7 @@ final class PageReader extends PageInput {
             if (letters == 0) {
                 Memory.append(page, at + starts[i], data, offsets[i], length);
             } else {
-                unpackLetters(letters, all[rows], starts[i], length, data, offsets[i]);
+                unpackLetters(letters, all == null ? each * rows : all[rows], starts[i], length, data, offsets[i]);
             }
         }
         return new Bytes(data, offsets, null);
