@@ -85,13 +85,13 @@ final class Joins {
 
         Build build = build(join, rightLayout);
         Sharing sharing = task.sharing();
+        var key = sharing.key(JoinTable.class, join.right(), rightKeys, rightLayout);
         // A table that is shared or streamed may have lost its rows, which a full join needs.
         Optional<JoinTable> table = join.kind() == Rel.JoinKind.FULL
                 ? build.get()
-                : sharing.findOrBuild(
-                        sharing.key(JoinTable.class, join.right(), rightKeys, rightLayout),
-                        () -> build.get().or(build::streamed),
-                        JoinTable::sizeInBytes);
+                : build.ready != null
+                        ? sharing.findOrTake(key, build, JoinTable::sizeInBytes)
+                        : sharing.findOrBuild(key, () -> build.get().or(build::streamed), JoinTable::sizeInBytes);
         if (table.isEmpty()) {
             BatchStream left = operators.open(join.left(), leftLayout);
             boolean hasRoom = build.share.availableBytes()

@@ -24,6 +24,21 @@ record Sharing(Attempt attempt, Steps steps, BroadcastCache cache) {
 
     /** @param build gives nothing if the rows do not fit */
     <T> Optional<T> findOrBuild(BroadcastCache.Key<T> key, Supplier<Optional<T>> build, ToLongFunction<T> bytes) {
+        // A task that has begun early may have to wait for the slot of one that waited for it.
+        if (!isSameInEveryTask(key.rows())
+                || attempt.ports().isEarly()
+                || !cache.beginOrAwait(key, attempt::checkWanted)) {
+            return findOrTake(key, build, bytes);
+        }
+        try {
+            return once(key, build, bytes);
+        } finally {
+            cache.ended(key);
+        }
+    }
+
+    /** The same for a task that has it at hand, and so waits for no other. */
+    <T> Optional<T> findOrTake(BroadcastCache.Key<T> key, Supplier<Optional<T>> build, ToLongFunction<T> bytes) {
         return isSameInEveryTask(key.rows()) ? once(key, build, bytes) : build.get();
     }
 
