@@ -20,7 +20,7 @@ Only the last was built. The figures of the others are **arithmetic**, for 16 wo
 
 ## How it works
 
-**Regrouping.** When a pass of `prepare` has stored every file, it plans the pipeline with samples, to learn the columns and keys of the scan's edge (`Slicing`). `Lots` cuts the files into about 48 lots of neighbours, of 32 MB to 1 GB.
+**Regrouping.** When a pass of `prepare` has stored every file, it plans the pipeline with samples, to learn the columns and keys of the scan's edge (`Slicing`). `Lots` cuts the files into about 16 lots of neighbours, of 32 MB to 3 GB, each of which [takes a whole worker](preparing-without-pauses.md#regrouping). There were 48 at first, but MinIO serves an unaligned read of 2 MB at twice the cost a byte of one of 6 MB.
 One slot routes a lot's stored rows into 1,536 slices with the exchange's own router, and stores them as one bundle (`Regrouping`). The bundle also has a `Member` for each file, under the name of that file's stored rows: what was read of it, the digest of its rows, and their count in each slice.
 A watch makes small lots early in the evening, and regroups those again that are under a quarter of the present size.
 
@@ -36,7 +36,7 @@ Its blocks are tiny, so any worker can take it, and it is sent ahead and fetches
 **A miss** before the scan task has run costs that task its files, as it always did. But a slice that is damaged, or deleted between the scan and its reader, stands for rows of 1,800 files. The reader then deletes the bundle and fails, and on a second such failure the run starts again without references.
 So the cost is at most the time so far and one ordinary close. To let the reader scan those files itself would have been local for a flipped bit, but a deleted shelf would have had 512 tasks read the whole night each. An outage of the store holds the task, as it does any other.
 
-**Stripes.** A store keeps an object on a few of its machines, and every task reads every lot. With 48 objects on 16 sets of drives, the busiest set would serve about 2.2 times the mean (arithmetic). So in a bucket a large bundle is stored as objects of 64 MB (`StripedObjects`), which also lets its upload use four connections. That was not timed alone.
+**Stripes.** A store keeps an object on a few of its machines, and every task reads every lot. With 48 objects on 16 sets of drives, the busiest set would serve about 2.2 times the mean (arithmetic). So in a bucket a large bundle is stored as objects of 64 MB (`StripedObjects`), which also lets its upload use eight connections. That was not timed alone.
 
 ## Measured on one machine
 

@@ -103,6 +103,17 @@ record BundleShelf(ShelfObjects objects, Scope scope, Consumer<Exception> troubl
     }
 
     @Override
+    public void store(Name group, List<Foreseen> entries, Path scratch) {
+        long bytes = entries.stream().mapToLong(Foreseen::bytes).sum();
+        BundleId id = BundleId.next(Mark.NONE, BundleId.now(), bytes, entries.size());
+        try {
+            objects.write(group + "/" + id, ForeseenBytes.of(entries), scratch);
+        } catch (IOException e) {
+            throw ReckonException.of("store work", e);
+        }
+    }
+
+    @Override
     public List<String> marked(Name group, Mark mark) {
         return Lists.map(
                 Lists.filter(

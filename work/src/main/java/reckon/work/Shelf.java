@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import reckon.plan.RunSettings;
 import reckon.s3.S3Address;
@@ -100,6 +101,17 @@ public interface Shelf {
 
     /** Deletes a bundle that is damaged, if it can. */
     default void discard(Name group, String bundle) {}
+
+    /** An entry whose bytes are made only when it is their turn. */
+    record Foreseen(Name name, int bytes, long count, Supplier<byte[]> content) {}
+
+    /** Stores one bundle, which need not lie on the local disk first. Fails by a {@link reckon.plan.ReckonException}. */
+    default void store(Name group, List<Foreseen> entries, Path scratch) {
+        try (Bundle bundle = create(group, scratch)) {
+            entries.forEach(entry -> bundle.add(entry.name(), entry.content().get(), entry.count()));
+            var _ = bundle.finish();
+        }
+    }
 
     /** The bundles with a mark, but perhaps those of the last two seconds. The tasks of a process share a listing. */
     List<String> marked(Name group, Mark mark);

@@ -1,9 +1,12 @@
 package reckon.work;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 
 /** The objects of a shelf, by paths of the form {@code group/bundle}. Calls may also fail by a {@link reckon.plan.ReckonException}. */
 interface ShelfObjects {
@@ -42,6 +45,17 @@ interface ShelfObjects {
     void write(String path, byte[] bytes) throws IOException;
 
     void write(String path, Path file) throws IOException;
+
+    /** @param scratch a local folder, for bytes on their way */
+    default void write(String path, InputStream content, Path scratch) throws IOException {
+        Path file = scratch.resolve("bundle-" + UUID.randomUUID());
+        try {
+            Files.copy(content, file);
+            write(path, file);
+        } finally {
+            Files.deleteIfExists(file);
+        }
+    }
 
     void delete(String path) throws IOException;
 }

@@ -1,18 +1,23 @@
 package reckon.work;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.IOUtils;
 import reckon.plan.ReckonException;
 
 /**
@@ -25,7 +30,8 @@ record StripedObjects(ShelfObjects objects, int stripeBytes) implements ShelfObj
     static final int USUAL_BYTES = 64 << 20;
 
     private static final String BESIDE = ".stripes/";
-    private static final int AT_ONCE = 4;
+    private static final int AT_ONCE = 8;
+    private static final int COPIED_BYTES = 1 << 18;
 
     /** The last has up to twice the bytes of the others. */
     private int stripesOf(String path) {
@@ -118,30 +124,36 @@ record StripedObjects(ShelfObjects objects, int stripeBytes) implements ShelfObj
             objects.write(path, file);
             return;
         }
-        var _ = Requests.map(IntStream.range(0, stripes - 1).boxed().toList(), AT_ONCE, stripe -> {
-            try {
-                return write(pathOf(path, stripe, stripes), file, stripe, stripeBytes);
-            } catch (IOException e) {
-                throw ReckonException.of("store work", e);
-            }
-        });
-        var _ = write(path, file, stripes - 1, Files.size(file) - (stripes - 1L) * stripeBytes);
+        try (InputStream content = Files.newInputStream(file)) {
+            write(path, content, Objects.requireNonNull(file.getParent()));
+        }
     }
 
-    private String write(String path, Path whole, int stripe, long bytes) throws IOException {
-        Path part = whole.resolveSibling(whole.getFileName() + "." + stripe);
-        try {
-            try (FileChannel from = FileChannel.open(whole);
-                    FileChannel to = FileChannel.open(part, CREATE_NEW, WRITE)) {
-                while (to.position() < bytes) {
-                    var _ = from.transferTo((long) stripe * stripeBytes + to.position(), bytes - to.position(), to);
+    @Override
+    public void write(String path, InputStream content, Path scratch) throws IOException {
+        int stripes = stripesOf(path);
+        AtomicInteger next = new AtomicInteger();
+        Lock reading = new ReentrantLock();
+        var _ = Requests.map(Collections.nCopies(stripes - 1, path), AT_ONCE, _ -> {
+            Path part = scratch.resolve("stripe-" + UUID.randomUUID());
+            try {
+                int stripe;
+                reading.lock();
+                try (OutputStream out = Files.newOutputStream(part)) {
+                    stripe = next.getAndIncrement();
+                    var _ = IOUtils.copyLarge(content, out, 0, stripeBytes, new byte[COPIED_BYTES]);
+                } finally {
+                    reading.unlock();
                 }
+                objects.write(pathOf(path, stripe, stripes), part);
+                return stripe;
+            } catch (IOException e) {
+                throw ReckonException.of("store work", e);
+            } finally {
+                FileUtils.deleteQuietly(part.toFile());
             }
-            objects.write(path, part);
-            return path;
-        } finally {
-            Files.deleteIfExists(part);
-        }
+        });
+        objects.write(path, content, scratch);
     }
 
     @Override

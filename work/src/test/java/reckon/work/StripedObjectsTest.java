@@ -57,6 +57,31 @@ class StripedObjectsTest {
     }
 
     @Test
+    void aForeseenBundleIsTheSameAndIsUploadedWhileItIsMade() {
+        List<Entry> entries = store();
+        shelf.clear();
+        List<Shelf.Foreseen> foreseen = new ArrayList<>();
+        List<Integer> objectsSoFar = new ArrayList<>();
+        for (byte[] bytes : written) {
+            foreseen.add(new Shelf.Foreseen(entries.get(foreseen.size()).name(), bytes.length, 5, () -> {
+                objectsSoFar.add(store.objects().size());
+                return bytes;
+            }));
+        }
+
+        shelf.store(group, foreseen, scratch);
+
+        assertThat(objectsSoFar.getLast()).isPositive();
+        assertThat(scratch).isEmptyDirectory();
+        List<Entry> found =
+                shelf.index(group).values().stream().sorted(Entry.BY_PLACE).toList();
+        assertThat(found).allMatch(entry -> entry.count() == 5);
+        List<byte[]> read = new ArrayList<>();
+        shelf.read(group, found).forEachRemaining(bytes -> read.add(bytes.orElseThrow()));
+        assertThat(read).containsExactlyElementsOf(written);
+    }
+
+    @Test
     void aLostStripeIsAMissOfItsOwnEntries() {
         List<Entry> entries = store();
         store.objects().keySet().removeIf(path -> path.endsWith(".0"));

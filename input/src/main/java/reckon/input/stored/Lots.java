@@ -18,10 +18,14 @@ public final class Lots {
     /** Fewer rows pass through an exchange in about the time of the requests. */
     public static final long LEAST_BYTES = 32 << 20;
 
-    /** A slot takes about 20 s for so many. */
-    private static final long MOST_BYTES = 1 << 30;
+    /** A worker of eight slots takes about half a minute for so many. */
+    private static final long MOST_BYTES = 3L << 30;
 
-    private static final int USUAL_COUNT = 48;
+    /** A larger lot asks for a slot for each such part, so that few lie on a worker's disk at once. */
+    private static final long SLOT_BYTES = 512 << 20;
+
+    private static final int USUAL_COUNT = 16;
+    private static final int MOST_SLOTS = 4;
     private static final int OUTGROWN = 4;
 
     private final StoredFiles stored;
@@ -75,7 +79,7 @@ public final class Lots {
                         .distinct()
                         .toList(),
                 slicing,
-                1);
+                Math.clamp(bytesOf(own) / SLOT_BYTES, 1, MOST_SLOTS));
     }
 
     private long bytesOf(List<Integer> some) {

@@ -29,7 +29,6 @@ import reckon.plan.ShelfHints;
 import reckon.plan.Source;
 import reckon.plan.Split;
 import reckon.plan.Type;
-import reckon.work.Bundle;
 import reckon.work.Entry;
 import reckon.work.Name;
 import reckon.work.Shelf;
@@ -90,7 +89,7 @@ public final class Regrouping {
     /**
      * Blocks, and fails by a {@link ReckonException}. It leaves out the rows that it does not find.
      *
-     * @param scratch a local folder, with room for twice the rows
+     * @param scratch a local folder, with room for the rows, and twice that if the shelf is in a folder
      * @return false if it was cancelled, and so has stored nothing
      */
     public static boolean store(
@@ -179,25 +178,26 @@ public final class Regrouping {
     }
 
     private boolean write(SliceFile slices, Path scratch) {
-        Name slicing = shelf.name(lot.slicing());
-        try (Bundle bundle = shelf.create(Slicing.groupOf(shelf, names), scratch)) {
-            for (int slice = 0; slice < ShelfHints.SLICES; slice++) {
-                if (cancelled.getAsBoolean()) {
-                    return false;
-                }
-                if (slices.bytesOf(slice) > StoredSplit.MOST_BYTES) {
-                    throw new ReckonException(ReckonException.Kind.MEMORY, "One key has too many rows to regroup");
-                }
-                bundle.add(
-                        Slicing.nameOf(shelf, slicing, slice),
-                        Parts.join(slices.pagesOf(slice)),
-                        StoredSplit.countOf(slices.rowsOf(slice), 0));
-            }
-            heads.values()
-                    .forEach(head -> bundle.add(
-                            head.stored().name(), head.member(), head.stored().count()));
-            var _ = bundle.finish();
+        if (cancelled.getAsBoolean()) {
+            return false;
         }
+        Name slicing = shelf.name(lot.slicing());
+        List<Shelf.Foreseen> entries = new ArrayList<>();
+        IntStream.range(0, ShelfHints.SLICES).forEach(slice -> {
+            if (slices.bytesOf(slice) > StoredSplit.MOST_BYTES) {
+                throw new ReckonException(ReckonException.Kind.MEMORY, "One key has too many rows to regroup");
+            }
+            entries.add(new Shelf.Foreseen(
+                    Slicing.nameOf(shelf, slicing, slice),
+                    (int) slices.bytesOf(slice),
+                    StoredSplit.countOf(slices.rowsOf(slice), 0),
+                    () -> Parts.join(slices.pagesOf(slice))));
+        });
+        for (Head head : heads.values()) {
+            entries.add(new Shelf.Foreseen(
+                    head.stored().name(), head.member().length, head.stored().count(), head::member));
+        }
+        shelf.store(Slicing.groupOf(shelf, names), entries, scratch);
         return true;
     }
 }

@@ -52,8 +52,11 @@ final class SliceFile implements TaskPorts, AutoCloseable {
         return slices.get(slice).stream().mapToLong(Place::rows).sum();
     }
 
+    /** Of its pages as {@link Parts}. */
     long bytesOf(int slice) {
-        return slices.get(slice).stream().mapToLong(Place::bytes).sum();
+        return slices.get(slice).stream()
+                .mapToLong(place -> Integer.BYTES + place.bytes())
+                .sum();
     }
 
     /** Once all have been sent. */

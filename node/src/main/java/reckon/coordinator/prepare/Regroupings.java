@@ -34,7 +34,7 @@ final class Regroupings {
     /** What is left then waits for the next pass. */
     private static final int MOST_TRIES = 4;
 
-    private static final int MOST_THREADS = 4;
+    private static final int MOST_THREADS = 8;
 
     private static final Duration WHILE_BUSY = Duration.ofMillis(500);
 
@@ -69,7 +69,7 @@ final class Regroupings {
                             known, _ -> Slicing.ofSource(arrived.plan().apply(ClusterShape.of(workers)), source))
                     .map(slicing -> new Lots(StoredFiles.find(shelf, request.root(), files.source), Lots.LEAST_BYTES)
                             .due(shelf, slicing))
-                    .filter(lots -> !deal(lots, slots.forLots(workers)))
+                    .filter(lots -> !deal(lots, slots.forLots(workers), workers.size()))
                     .ifPresent(_ -> slicings.put(known, Optional.empty()));
         } catch (ReckonException e) {
             LOG.info("Stored rows are not regrouped, since no run could be planned yet: {}", e.getMessage());
@@ -79,15 +79,22 @@ final class Regroupings {
         }
     }
 
-    /** Returns false if there were failures and no success, so that every later pass would probably fare alike. */
-    static boolean deal(List<Regrouping.Lot> lots, List<? extends Slot> slots) {
+    /**
+     * Returns false if there were failures and no success, so that every later pass would probably fare alike.
+     *
+     * @param slots the first of each worker, then the second
+     */
+    static boolean deal(List<Regrouping.Lot> lots, List<? extends Slot> slots, int workers) {
         AtomicInteger done = new AtomicInteger();
         AtomicInteger failed = new AtomicInteger();
-        Queue<Slot> free = new ConcurrentLinkedQueue<>(slots);
-        // Lots are few, and each takes long on one core. A worker's idle slots lend it theirs.
-        int threads = Math.clamp(Math.ceilDiv(slots.size(), Math.max(1, lots.size())), 1, MOST_THREADS);
+        // Lots are few, and each takes long on one core. So only each worker's first slots get any, and use the others'
+        // cores.
+        int leastThreads = lots.stream().mapToInt(Regrouping.Lot::threads).max().orElse(1);
+        int leading = Math.max(workers, slots.size() / leastThreads);
+        Queue<Slot> free = new ConcurrentLinkedQueue<>(slots.subList(0, leading));
+        int threads = Math.clamp(Math.ceilDiv(slots.size(), Math.clamp(lots.size(), 1, leading)), 1, MOST_THREADS);
         // Slots are taken in turn, so a lot that one worker gives back goes to another.
-        var _ = Parallel.map(lots, Math.max(1, slots.size()), lot -> {
+        var _ = Parallel.map(lots, leading, lot -> {
             for (int tries = 0; tries < MOST_TRIES; tries++) {
                 Slot slot = free.poll();
                 if (slot == null) {

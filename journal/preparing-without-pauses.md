@@ -1,0 +1,3 @@
+# Preparing without pauses
+
+## Regrouping
