@@ -43,6 +43,10 @@ public record ShelfHints(List<Lot> lots, String files, SortedMap<Integer, List<I
         public Lot(List<String> bundles, long bytes, long rows) {
             this(bundles, List.of(), bytes, rows);
         }
+
+        private boolean hasBundlesOf(Lot other) {
+            return bundles.equals(other.bundles) && regrouped.equals(other.regrouped);
+        }
     }
 
     /** @param byFile a lot of each of a source's files alone */
@@ -50,15 +54,22 @@ public record ShelfHints(List<Lot> lots, String files, SortedMap<Integer, List<I
         List<Lot> lots = new ArrayList<>();
         Map<List<String>, Integer> numbers = new HashMap<>();
         StringBuilder files = new StringBuilder();
-        for (Lot own : byFile) {
+        // Neighbours mostly have the same bundles.
+        for (int first = 0, end = 0; first < byFile.size(); first = end) {
+            Lot own = byFile.get(first);
             int number = numbers.computeIfAbsent(Lists.join(own.bundles, own.regrouped), _ -> {
                 lots.add(new Lot(own.bundles, own.regrouped, 0, 0));
                 return lots.size() - 1;
             });
-            Lot sum = lots.get(number);
-            lots.set(number, new Lot(sum.bundles, sum.regrouped, sum.bytes + own.bytes, sum.rows + own.rows));
+            long bytes = lots.get(number).bytes;
+            long rows = lots.get(number).rows;
+            for (; end < byFile.size() && byFile.get(end).hasBundlesOf(own); end++) {
+                bytes += byFile.get(end).bytes;
+                rows += byFile.get(end).rows;
+            }
+            lots.set(number, new Lot(own.bundles, own.regrouped, bytes, rows));
             String digits = Integer.toString(number, RADIX);
-            files.repeat('0', DIGITS - digits.length()).append(digits);
+            files.repeat("0".repeat(DIGITS - digits.length()) + digits, end - first);
         }
         return lots.stream().allMatch(lot -> lot.bundles.isEmpty())
                 ? NONE

@@ -1,5 +1,6 @@
 package reckon.input.stored;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -32,25 +33,22 @@ final class RegroupedFiles {
         Map<Name, BitSet> taken = new HashMap<>();
         for (Listed each : listed) {
             BitSet done = taken.computeIfAbsent(each.bundle().leastSlice(), _ -> new BitSet());
-            List<Entry> wanted = Lists.filter(each.members(), member -> {
+            BitSet wanted = new BitSet();
+            long spareRows = 0;
+            for (Entry member : each.members()) {
                 Integer file = files.get(member.name());
-                return file != null && !done.get(file);
-            });
-            // Its readers fetch the rows of all members.
-            if (2 * rowsOf(wanted) >= rowsOf(each.members())) {
-                wanted.stream()
-                        .map(member -> files.get(member.name()))
-                        .distinct()
-                        .forEach(file -> {
-                            done.set(file);
-                            byFile.get(file).add(each.bundle());
-                        });
+                boolean isWanted = file != null && !done.get(file);
+                if (isWanted) {
+                    wanted.set(Objects.requireNonNull(file));
+                }
+                spareRows += isWanted ? StoredSplit.rowsOf(member) : -StoredSplit.rowsOf(member);
+            }
+            // Its readers fetch the rows of all members, so at least half must be wanted.
+            if (spareRows >= 0) {
+                done.or(wanted);
+                wanted.stream().forEach(file -> byFile.get(file).add(each.bundle()));
             }
         }
-    }
-
-    private static long rowsOf(List<Entry> members) {
-        return members.stream().mapToLong(StoredSplit::rowsOf).sum();
     }
 
     /** The largest first. It blocks for one listing, and for the indexes that this process has not seen. */
@@ -76,6 +74,11 @@ final class RegroupedFiles {
                         Lists.filter(entries, entry -> StoredSplit.endPieceOf(entry) > 0)))
                 .stream()
                 .toList();
+    }
+
+    List<String> idsOf(int file) {
+        List<Bundle> own = of(file);
+        return own.isEmpty() ? List.of() : own.size() == 1 ? List.of(own.getFirst().id) : Lists.map(own, Bundle::id);
     }
 
     List<Bundle> of(int file) {

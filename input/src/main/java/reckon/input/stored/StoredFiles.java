@@ -1,5 +1,6 @@
 package reckon.input.stored;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -28,6 +29,9 @@ public final class StoredFiles {
      */
     public record Part(Name name, int firstPiece, int endPiece, String bundle, long offset, int bytes, long rows) {}
 
+    /** @param first the name of the rows with which the file begins */
+    private record Named(RowNames names, int file, String stamp, Name first) {}
+
     private record Place(String bundle, long offset) {}
 
     private final Source source;
@@ -45,7 +49,7 @@ public final class StoredFiles {
                 .forEach(entry -> piles.put(new Place(entry.bundle(), entry.offset() + entry.bytes()), entry.bytes()));
         this.source = source;
         this.parts = parts;
-        Map<Name, Integer> files = new HashMap<>();
+        Map<Name, Integer> files = HashMap.newHashMap(listed.isEmpty() ? 0 : parts.size());
         for (int file = 0; file < parts.size() && !listed.isEmpty(); file++) {
             for (Part part : parts.get(file)) {
                 files.put(part.name(), file);
@@ -63,25 +67,35 @@ public final class StoredFiles {
         RowNames rows = new RowNames(shelf, root, source);
         Name ofSlices = Slicing.groupOf(shelf, rows);
         var listed = Parallel.start("regrouped", () -> RegroupedFiles.list(shelf, ofSlices));
-        Map<Name, Entry> index = shelf.index(rows.group());
+        var fetched = Parallel.start("stored-rows", () -> shelf.index(rows.group()));
+        int threads = Runtime.getRuntime().availableProcessors();
+        // Names take longer than the index, and are made meanwhile unless it proves empty.
+        List<List<Optional<Named>>> named = Parallel.map(
+                IntStream.range(0, Math.ceilDiv(files, FILES_A_THREAD)).boxed().toList(),
+                threads,
+                slice -> fetched.isDone() && Parallel.await(fetched).isEmpty()
+                        ? List.of()
+                        : namesOf(new RowNames(shelf, root, source), slice * FILES_A_THREAD, files));
+        Map<Name, Entry> index = Parallel.await(fetched);
         if (index.isEmpty()) {
             return none(source);
         }
-        List<List<Integer>> slices = IntStream.range(0, files)
-                .boxed()
-                .gather(Gatherers.windowFixed(FILES_A_THREAD))
+        List<List<Part>> parts = new ArrayList<>(files);
+        Parallel.map(
+                        named,
+                        threads,
+                        slice -> Lists.map(
+                                slice,
+                                file -> file.map(own -> partsIn(index, own, source))
+                                        .orElse(List.of())))
+                .forEach(parts::addAll);
+        return new StoredFiles(source, index, parts, Parallel.await(listed));
+    }
+
+    private static List<Optional<Named>> namesOf(RowNames names, int first, int files) {
+        return IntStream.range(first, Math.min(files, first + FILES_A_THREAD))
+                .mapToObj(file -> names.stampOf(file).map(stamp -> new Named(names, file, stamp, names.of(file, stamp, 0))))
                 .toList();
-        return new StoredFiles(
-                source,
-                index,
-                Parallel.map(slices, Runtime.getRuntime().availableProcessors(), slice -> {
-                            RowNames names = new RowNames(shelf, root, source);
-                            return Lists.map(slice, file -> partsIn(index, names, source, file));
-                        })
-                        .stream()
-                        .flatMap(List::stream)
-                        .toList(),
-                Parallel.await(listed));
     }
 
     private static StoredFiles none(Source source) {
@@ -90,26 +104,23 @@ public final class StoredFiles {
     }
 
     /** Those that follow one another from the file's start. */
-    private static List<Part> partsIn(Map<Name, Entry> index, RowNames names, Source source, int file) {
+    private static List<Part> partsIn(Map<Name, Entry> index, Named named, Source source) {
         List<Part> found = new ArrayList<>(1);
-        names.stampOf(file).ifPresent(stamp -> {
-            for (int piece = 0;
-                    piece < source.files().get(file).pieces();
-                    piece = found.getLast().endPiece()) {
-                Entry entry = index.get(names.of(file, stamp, piece));
-                if (entry == null || StoredSplit.endPieceOf(entry) <= piece) {
-                    return;
-                }
-                found.add(new Part(
-                        entry.name(),
-                        piece,
-                        StoredSplit.endPieceOf(entry),
-                        entry.bundle(),
-                        entry.offset(),
-                        entry.bytes(),
-                        StoredSplit.rowsOf(entry)));
+        int pieces = source.files().get(named.file).pieces();
+        for (int piece = 0; piece < pieces; piece = found.getLast().endPiece()) {
+            Entry entry = index.get(piece == 0 ? named.first : named.names.of(named.file, named.stamp, piece));
+            if (entry == null || StoredSplit.endPieceOf(entry) <= piece) {
+                break;
             }
-        });
+            found.add(new Part(
+                    entry.name(),
+                    piece,
+                    StoredSplit.endPieceOf(entry),
+                    entry.bundle(),
+                    entry.offset(),
+                    entry.bytes(),
+                    StoredSplit.rowsOf(entry)));
+        }
         return found;
     }
 
@@ -152,7 +163,7 @@ public final class StoredFiles {
         }
         return new ShelfHints.Lot(
                 own.size() == 1 ? List.of(own.getFirst().bundle()) : Lists.distinct(Lists.map(own, Part::bundle)),
-                Lists.map(regrouped.of(file), RegroupedFiles.Bundle::id),
+                regrouped.idsOf(file),
                 bytes,
                 rows);
     }

@@ -1,5 +1,6 @@
 package reckon.planner.estimate;
 
+import java.util.Objects;
 import java.util.BitSet;
 import java.util.List;
 import reckon.plan.ShelfHints;
@@ -10,6 +11,7 @@ public final class StoredShare {
     private final Source source;
     private final ShelfHints hints;
     private final BitSet whole = new BitSet();
+    private final BitSet hasEnds = new BitSet();
     private final long[] inputBytesOfLots;
     private final long sourceRows;
     private long inputRows;
@@ -19,9 +21,10 @@ public final class StoredShare {
         sourceRows = source.rows();
         hints = source.hints() == null ? ShelfHints.NONE : source.hints();
         inputBytesOfLots = new long[hints.lots().size()];
+        hints.ends().keySet().forEach(hasEnds::set);
         for (int file = 0; !hints.lots().isEmpty() && file < source.files().size(); file++) {
             Source.PinnedFile pinned = source.files().get(file);
-            if (!hints.bundlesOf(file).isEmpty() && endsOf(file).getLast() >= pinned.pieces()) {
+            if (!hints.bundlesOf(file).isEmpty() && (!hasEnds.get(file) || endsOf(file).getLast() >= pinned.pieces())) {
                 whole.set(file);
                 inputBytesOfLots[hints.lotOf(file)] += pinned.bytes();
                 inputRows += pinned.rows();
@@ -53,7 +56,9 @@ public final class StoredShare {
 
     /** The pieces before which a file's entries end. A split that begins or ends elsewhere would miss. */
     public List<Integer> endsOf(int file) {
-        return hints.ends().getOrDefault(file, List.of(source.files().get(file).pieces()));
+        return hasEnds.get(file)
+                ? Objects.requireNonNull(hints.ends().get(file))
+                : List.of(source.files().get(file).pieces());
     }
 
     /** On the shelf, if the files of a bundle have shrunk alike. */
