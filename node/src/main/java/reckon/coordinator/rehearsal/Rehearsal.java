@@ -153,14 +153,19 @@ public final class Rehearsal {
     /** Takes a request as far as admission would, but records nothing. */
     private static Billing admit(
             PipelineRequest request, InputSite site, PlanOptions.Cluster cluster, Catalog catalog) {
-        Billing billing = Planning.with(
+        return encode(Planning.with(
                 request,
                 Instant.now(),
                 catalog,
                 site,
                 PublishedView.of(Warehouse.open(request.input()), null),
                 cluster,
-                planning -> new Billing(request, planning));
+                planning -> new Billing(request, planning)));
+    }
+
+    /** Takes its plan through the ledger's command, and on to what workers get. */
+    static Billing encode(Billing billing) {
+        PipelineRequest request = billing.request();
         Command.Admit admit = new Submission("", request, Instant.now(), 0)
                 .command(billing, billing.profile(""), new PublishedRuns(List.of()), List.of());
         var _ = new Replica().draft().decide(1, new Command.Submit("made-up", admit));

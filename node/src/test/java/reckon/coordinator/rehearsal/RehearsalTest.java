@@ -1,5 +1,11 @@
 package reckon.coordinator.rehearsal;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import reckon.plan.Source;
+import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.List;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
@@ -12,6 +18,21 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A coordinator only logs a rehearsal's failure, so nothing else would notice one. */
 class RehearsalTest {
+    @Test
+    void theMadeUpCloseFindsAllButItsLateFilesPrepared(@TempDir Path folder) throws IOException {
+        List<Long> late = new ArrayList<>();
+        MadeUpClose.rehearse(folder, 2500, 2, billing -> {
+            Source items = billing.pipeline().sources().stream()
+                    .filter(source -> source.files().size() == 2500)
+                    .findFirst()
+                    .orElseThrow();
+            late.add(IntStream.range(0, 2500)
+                    .filter(file -> Objects.requireNonNull(items.hints()).regroupedOf(file).isEmpty())
+                    .count());
+        });
+        assertThat(late).containsExactly(0L, 25L);
+    }
+
     @Test
     void plansForAMadeUpCluster(@TempDir Path folder) {
         assertThatCode(() -> Rehearsal.planLarge(folder, afterOnePlan())).doesNotThrowAnyException();
