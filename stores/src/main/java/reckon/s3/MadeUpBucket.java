@@ -42,7 +42,8 @@ public final class MadeUpBucket implements AutoCloseable {
     private void answer(HttpExchange exchange) throws IOException {
         try (exchange) {
             Map<String, String> query = new HashMap<>();
-            for (String pair : String.valueOf(exchange.getRequestURI().getRawQuery()).split("&", -1)) {
+            for (String pair :
+                    String.valueOf(exchange.getRequestURI().getRawQuery()).split("&", -1)) {
                 int equals = pair.indexOf('=');
                 query.put(pair.substring(0, Math.max(0, equals)), URLDecoder.decode(pair.substring(equals + 1), UTF_8));
             }
@@ -56,13 +57,11 @@ public final class MadeUpBucket implements AutoCloseable {
     }
 
     private String page(String prefix, String after) {
-        List<Map.Entry<String, String>> objects = versions
-                .tailMap(after.compareTo(prefix) < 0 ? prefix : after + '\0', true)
-                .entrySet()
-                .stream()
-                .takeWhile(object -> object.getKey().startsWith(prefix))
-                .limit(PAGE_KEYS)
-                .toList();
+        List<Map.Entry<String, String>> objects =
+                versions.tailMap(after.compareTo(prefix) < 0 ? prefix : after + '\0', true).entrySet().stream()
+                        .takeWhile(object -> object.getKey().startsWith(prefix))
+                        .limit(PAGE_KEYS)
+                        .toList();
         StringBuilder xml = new StringBuilder("<ListBucketResult><EncodingType>url</EncodingType>");
         objects.forEach(object -> xml.append("<Contents><Key>" + object.getKey() + "</Key><ETag>&#34;"
                 + object.getValue() + "&#34;</ETag><Size>" + OBJECT_BYTES + "</Size></Contents>"));

@@ -1,12 +1,12 @@
 package reckon.input.stored;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import reckon.input.Parallel;
 import reckon.plan.Lists;

@@ -1,14 +1,13 @@
 package reckon.input.stored;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import reckon.input.Parallel;
 import reckon.plan.Lists;
@@ -94,7 +93,8 @@ public final class StoredFiles {
 
     private static List<Optional<Named>> namesOf(RowNames names, int first, int files) {
         return IntStream.range(first, Math.min(files, first + FILES_A_THREAD))
-                .mapToObj(file -> names.stampOf(file).map(stamp -> new Named(names, file, stamp, names.of(file, stamp, 0))))
+                .mapToObj(file ->
+                        names.stampOf(file).map(stamp -> new Named(names, file, stamp, names.of(file, stamp, 0))))
                 .toList();
     }
 

@@ -45,7 +45,7 @@ import reckon.work.Shelf;
 public final class MadeUpClose {
     private static final String INPUT = "s3://made-up/night";
     private static final int FILES = 20_000;
-    private static final int ROUNDS = 8;
+    private static final int ROUNDS = 6;
     private static final int FILES_A_SENDER = 96;
     private static final int FILES_A_LATE_ONE = 100;
     private static final int ROWS = 20_000;

@@ -1,20 +1,20 @@
 package reckon.coordinator.rehearsal;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import reckon.plan.Source;
-import java.util.stream.IntStream;
-import java.util.Objects;
-import java.util.List;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import reckon.plan.Source;
 
 /** A coordinator only logs a rehearsal's failure, so nothing else would notice one. */
 class RehearsalTest {
@@ -27,7 +27,9 @@ class RehearsalTest {
                     .findFirst()
                     .orElseThrow();
             late.add(IntStream.range(0, 2500)
-                    .filter(file -> Objects.requireNonNull(items.hints()).regroupedOf(file).isEmpty())
+                    .filter(file -> Objects.requireNonNull(items.hints())
+                            .regroupedOf(file)
+                            .isEmpty())
                     .count());
         });
         assertThat(late).containsExactly(0L, 25L);

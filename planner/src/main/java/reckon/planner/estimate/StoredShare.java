@@ -1,8 +1,8 @@
 package reckon.planner.estimate;
 
-import java.util.Objects;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import reckon.plan.ShelfHints;
 import reckon.plan.Source;
 
@@ -24,7 +24,8 @@ public final class StoredShare {
         hints.ends().keySet().forEach(hasEnds::set);
         for (int file = 0; !hints.lots().isEmpty() && file < source.files().size(); file++) {
             Source.PinnedFile pinned = source.files().get(file);
-            if (!hints.bundlesOf(file).isEmpty() && (!hasEnds.get(file) || endsOf(file).getLast() >= pinned.pieces())) {
+            if (!hints.bundlesOf(file).isEmpty()
+                    && (!hasEnds.get(file) || endsOf(file).getLast() >= pinned.pieces())) {
                 whole.set(file);
                 inputBytesOfLots[hints.lotOf(file)] += pinned.bytes();
                 inputRows += pinned.rows();
