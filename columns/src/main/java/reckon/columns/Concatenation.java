@@ -14,6 +14,11 @@ import reckon.columns.Vector.Wides;
 final class Concatenation {
     record Piece(Vector vector, int rows) {}
 
+    /** Long words that repeat are spelt out only up to so much. */
+    private static final long MOST_SWELLING_BYTES = 4 << 20;
+
+    private static final int LONG_WORD_BYTES = 64;
+
     private final List<Piece> pieces;
     private final int rows;
     private final boolean @Nullable [] nulls;
@@ -41,7 +46,7 @@ final class Concatenation {
         return switch (first) {
             case Longs _ -> all.longs();
             case Wides _ -> all.wides();
-            case Bytes _, Dictionary _ -> all.mergingPays() ? all.dictionary(scratch) : all.bytes();
+            case Bytes _, Dictionary _ -> all.mergingPays() || all.wouldSwell() ? all.dictionary(scratch) : all.bytes();
             case Lists _ -> all.lists();
             case Structs structs -> all.structs(structs.fields().size());
         };
@@ -98,6 +103,26 @@ final class Concatenation {
             }
         }
         return previous != null && lookups * 2 <= rows;
+    }
+
+    /** Whether the dictionaries' rows as plain texts would take far more memory than their words do. */
+    @SuppressWarnings("ReferenceEquality") // As in mergingPays.
+    private boolean wouldSwell() {
+        long wordBytes = 0;
+        long speltBytes = 0;
+        Bytes previous = null;
+        for (Piece piece : pieces) {
+            if (piece.vector() instanceof Dictionary part) {
+                int[] offsets = part.words().offsets();
+                int[] codes = part.codes();
+                wordBytes += part.words() == previous ? 0 : offsets[part.size()] - offsets[0];
+                previous = part.words();
+                for (int i = 0; i < piece.rows(); i++) {
+                    speltBytes += offsets[codes[i] + 1] - offsets[codes[i]];
+                }
+            }
+        }
+        return speltBytes > 2 * wordBytes + MOST_SWELLING_BYTES && speltBytes > (long) LONG_WORD_BYTES * rows;
     }
 
     @SuppressWarnings("ReferenceEquality") // As in mergingPays.

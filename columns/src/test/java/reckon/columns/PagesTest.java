@@ -28,6 +28,22 @@ class PagesTest {
     }
 
     @Test
+    void joinsALongWordToPlainTextsWithoutSpellingItOut() {
+        String terms = "Terms of carriage. ".repeat(500);
+        var coded = new Vector.Dictionary(new int[ROWS], Vectors.strings(List.of(terms)), 1, null);
+        var plain = Vectors.strings(
+                IntStream.range(0, ROWS + 100).mapToObj(i -> "r" + i).toList());
+        List<byte[]> pages = List.of(
+                Pages.encode(new Batch(ROWS, List.of(coded))), Pages.encode(new Batch(ROWS + 100, List.of(plain))));
+
+        Batch joined = Pages.decode(pages.iterator(), new int[] {0}, 2 * ROWS).next();
+
+        assertThat(Vectors.sizeInBytes(joined.vector(0), joined.rows())).isLessThan(1 << 20);
+        assertThat(Vectors.text(joined.vector(0), ROWS - 1)).isEqualTo(terms);
+        assertThat(Vectors.text(joined.vector(0), ROWS + 7)).isEqualTo("r7");
+    }
+
+    @Test
     void packsEveryWidthWithEveryKindOfDivisor() {
         for (int bits = 1; bits <= 64; bits++) {
             for (long divisor : new long[] {1, 2, 3, 1_000_000, 1L << 63, -1, random.nextLong()}) {

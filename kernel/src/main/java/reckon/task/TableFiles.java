@@ -34,6 +34,7 @@ import reckon.sql.Sql;
 import reckon.sql.database.Databases;
 import reckon.sql.write.PublishedTypes;
 import reckon.warehouse.Staging;
+import reckon.work.SharedDisk;
 
 /** Writes the Parquet files of output tables. They are closed, but not synced. */
 public final class TableFiles {
@@ -77,7 +78,7 @@ public final class TableFiles {
                     : copyThroughPipe(task.slot(), runId, table, rows, out);
             return new Computed.Written(file, count, (int) out.getChecksum().getValue(), partition);
         } catch (IOException e) {
-            throw ReckonException.of("write " + file.path(), e);
+            throw new SharedDisk(task.attempt().run().warehouse()).after(ReckonException.of("write " + file.path(), e), file.path());
         }
     }
 

@@ -23,6 +23,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.exchange.Checkpoint;
@@ -53,6 +54,7 @@ import reckon.protocol.WorkerInfo;
 import reckon.schedule.RunRequest;
 import reckon.task.Computed;
 import reckon.task.Kernel;
+import reckon.work.SharedDisk;
 
 /**
  * Carries events to a {@link WorkerCore} and carries out its effects. The core runs on a thread of the network, which
@@ -114,6 +116,9 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private final StuckTasks<Job> stuckTasks;
 
     private final Map<String, Map<Integer, CompletableFuture<List<Fold>>>> folds = new HashMap<>();
+
+    /** Known once a task has begun. */
+    private volatile @Nullable SharedDisk warehouseDisk;
 
     private volatile boolean idle = true;
     private boolean stopped;
@@ -263,6 +268,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
             List<Page> pages = traffic.keep(blocks, payloads);
             onCore(now -> core.receive(blocks, pages, now));
         } catch (ReckonException e) {
+            var _ = afterMakingRoom(e);
             onCore(now -> core.couldNotStore(blocks, e, now));
         }
     }
@@ -351,6 +357,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
     }
 
     private void compute(Job job, RunPlans.Plan plan, Turn turn) {
+        warehouseDisk = new SharedDisk(plan.work().settings().warehouse());
         Order.Restore stored = job.restore().orElse(null);
         if (stored != null) {
             runner.onOtherWork();
@@ -459,11 +466,17 @@ final class WorkerHost implements WorkerEffects, Receiver {
 
     private void failed(Job job, Throwable error) {
         switch (error) {
-            case ReckonException e -> failed(job, e.kind(), e.getMessage(), e);
+            case ReckonException e -> failed(job, afterMakingRoom(e).kind(), e.getMessage(), e);
             case OutOfMemoryError e ->
                 failed(job, Kind.MEMORY, "A task does not fit the worker's memory: " + e.getMessage(), e);
             default -> failed(job, Kind.TRANSIENT, "Internal error: " + error, error);
         }
+    }
+
+    /** Its folder may share the warehouse's disk. */
+    private ReckonException afterMakingRoom(ReckonException failure) {
+        SharedDisk disk = warehouseDisk;
+        return disk == null ? failure : disk.after(failure, shelved.scratch());
     }
 
     private void failed(Job job, Kind kind, String cause, Throwable error) {

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
-import reckon.acceptance.known.ExpectedToFail;
 import reckon.plan.Installation;
 import reckon.sql.Sql;
 import reckon.testing.Tool;
@@ -210,12 +209,10 @@ class PreparingLimitsTest {
                     .containsExactly("34000");
             prepare(cluster, sql).expect(0);
 
-            String error = run(cluster, "night", sql).json().path("error").asString("");
+            JsonNode night = run(cluster, "night", sql).expect(0).json();
 
-            assertThat(error).matches("(?is)|.*out of memory.*");
-            ExpectedToFail.because(
-                    "a dictionary is spelt out to join two files' rows",
-                    () -> assertThat(error).isEmpty());
+            assertThat(RunningCluster.table(night, "t")).containsExactly("34000");
+            assertThat(night.path("reused_files").asInt()).isEqualTo(4);
         }
     }
 
@@ -246,11 +243,29 @@ class PreparingLimitsTest {
                             .isBlank());
             prepare(cluster, sql);
 
-            String error = run(cluster, "night", sql).json().path("error").asString("");
+            assertThat(run(cluster, "night", sql).json().path("error").asString("")).isEmpty();
+        }
+    }
 
-            assertThat(error).matches("(?is)|.*(no space left|disk.*full).*");
-            ExpectedToFail.because(
-                    "no writer deletes stored work", () -> assertThat(error).isEmpty());
+    @Test
+    void theyAlsoGiveWayToWhateverElseFillsTheirDisk() throws IOException {
+        Tool.MOUNTS.require();
+        deliver(8, "SELECT i % 10 AS kind, hash(i, $n) AS a, hash(i, $n, 1) AS b FROM range(500000) t(i)");
+        Path disk = Files.createDirectory(folder.resolve("disk"));
+        try (Outpost cluster =
+                new Outpost(folder, disk.resolve("warehouse"), Outpost.withDisk(disk, "40m"), Map.of())) {
+            cluster.status();
+            List<String> beside = Outpost.withMountsOf(cluster.coordinator);
+            cluster.startWorker("w0", beside, Map.of());
+            prepare(cluster, NIGHT).expect(0);
+
+            Shell.run(beside, "sh", "-c", "cat /dev/zero >\"$0/filler\" 2>/dev/null || true", disk.toString());
+
+            Wait.until(
+                    "there is room again",
+                    () -> Long.parseLong(Shell.run(beside, "stat", "-f", "-c", "%a", disk.toString())
+                                    .strip())
+                            > 500);
         }
     }
 

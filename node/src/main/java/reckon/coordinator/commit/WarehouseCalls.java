@@ -1,20 +1,27 @@
 package reckon.coordinator.commit;
 
+import java.nio.file.Path;
 import reckon.commit.Later.Done;
 import reckon.commit.Request;
 import reckon.coordinator.custody.MissingRuns;
+import reckon.plan.ReckonException;
 import reckon.plan.published.Publication;
 import reckon.warehouse.Failures;
 import reckon.warehouse.Logbook;
 import reckon.warehouse.StagedClaims;
 import reckon.warehouse.TrialOutput;
 import reckon.warehouse.Warehouse;
+import reckon.work.SharedDisk;
 
 /** Carries out the requests of the commit's state machine. It decides nothing, and blocks. */
 record WarehouseCalls(Warehouse warehouse, String address, MissingRuns missing) {
     @SuppressWarnings("unchecked") // Each case gives what its record declares.
     <T> T perform(Request<T> request) {
-        return (T) answerTo(request);
+        try {
+            return (T) answerTo(request);
+        } catch (ReckonException e) {
+            throw new SharedDisk(address).after(e, Path.of(address));
+        }
     }
 
     private Object answerTo(Request<?> request) {
