@@ -78,7 +78,8 @@ public final class TableFiles {
                     : copyThroughPipe(task.slot(), runId, table, rows, out);
             return new Computed.Written(file, count, (int) out.getChecksum().getValue(), partition);
         } catch (IOException e) {
-            throw new SharedDisk(task.attempt().run().warehouse()).after(ReckonException.of("write " + file.path(), e), file.path());
+            throw new SharedDisk(task.attempt().run().warehouse())
+                    .after(ReckonException.of("write " + file.path(), e), file.path());
         }
     }
 

@@ -120,7 +120,9 @@ final class Tallies {
             if (attempt.isLive() && running != Running.COUNTED) {
                 open.put(attempt.id, running == Running.TIMED ? millis : 0);
             } else if (hasStarted && attempt.state == State.LOST) {
-                open.put(attempt.id, Math.max(1, millis));
+                // The wait for a silent worker is no work.
+                long missedMillis = run.now - attempt.member.heartbeats.overdueMillis(run.now);
+                open.put(attempt.id, Math.clamp(missedMillis - attempt.startedMillis, 1, Math.max(1, millis)));
             } else if (hasStarted) {
                 attempts++;
                 taskMillis += millis;

@@ -2,11 +2,24 @@ package reckon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The figures are held to the workers' own count of their finished attempts. */
 class RedoneSecondsTest {
+    @Test
+    void theWaitForSilentWorkersIsNoWork() {
+        var plan = new PlanBuilder();
+        plan.writes(plan.stage(8, 30));
+        var night = new Scenario(ClusterModel.of(8, 1, 1).withTasks(1, 0, 0), plan.build(), 1);
+
+        night.at(10, _ -> night.share(1).forEach(machine -> night.faults.destroy(machine, 1)))
+                .run();
+
+        assertThat(night.figures().redoneSeconds()).isBetween(8 * 9.5, 8 * 10.3);
+    }
+
     /** The leader that gave the paused workers up had seen only the first seconds of their attempts. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})

@@ -243,7 +243,8 @@ class PreparingLimitsTest {
                             .isBlank());
             prepare(cluster, sql);
 
-            assertThat(run(cluster, "night", sql).json().path("error").asString("")).isEmpty();
+            assertThat(run(cluster, "night", sql).json().path("error").asString(""))
+                    .isEmpty();
         }
     }
 

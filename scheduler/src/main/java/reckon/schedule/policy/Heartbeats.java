@@ -64,7 +64,7 @@ public final class Heartbeats {
         return paceMillis;
     }
 
-    long overdueMillis(long now) {
+    public long overdueMillis(long now) {
         return silentMillis(now) - paceMillis;
     }
 
