@@ -1,5 +1,7 @@
 package reckon.exchange;
 
+import reckon.protocol.Report;
+
 /** When a worker that was asked to stop may go. */
 final class Departure {
     /** Longer than an election takes. */
@@ -17,6 +19,10 @@ final class Departure {
         this.session = session;
         this.latestMillis = session.now() + noticeMillis;
         this.neededMillis = session.now();
+    }
+
+    Report.Draining report() {
+        return new Report.Draining(latestMillis - session.now());
     }
 
     void dismiss() {

@@ -213,7 +213,7 @@ public final class WorkerCore {
         session.setClock(nowMillis);
         if (departure == null) {
             departure = new Departure(session, noticeMillis);
-            session.report(new Report.Draining());
+            session.report(departure.report());
         }
     }
 
@@ -226,6 +226,9 @@ public final class WorkerCore {
         early.clear();
         session.report(new Report.Inventory(
                 session.worker, runs.values().stream().map(WorkerRun::holding).toList(), departure != null));
+        if (departure != null) {
+            session.report(departure.report());
+        }
         runs.values().forEach(WorkerRun::sessionOpened);
     }
 

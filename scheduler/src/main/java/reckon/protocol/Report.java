@@ -18,7 +18,7 @@ public sealed interface Report {
     }
 
     /** The worker is about to leave. */
-    record Draining() implements Report {}
+    record Draining(long leftMillis) implements Report {}
 
     /**
      * @param results of the worker's own attempts, and of those of which it has a durable copy

@@ -1,5 +1,6 @@
 package reckon.schedule;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -9,6 +10,7 @@ import reckon.schedule.AttemptView.State;
 import reckon.schedule.policy.Estimate;
 import reckon.schedule.policy.Retries;
 import reckon.schedule.policy.Speculation;
+import reckon.schedule.policy.Speed;
 import reckon.schedule.policy.StageTimes;
 import reckon.schedule.policy.WorkStealing;
 
@@ -40,6 +42,21 @@ final class Balancer {
         }
     }
 
+    /** A new leader learns the times of the stages from what the inventories list, and then the speeds of the workers. */
+    void learnFromEarlierLeaders() {
+        List<Attempt> finished = run.attempts.values().stream()
+                .filter(attempt -> attempt.state == State.FINISHED && !attempt.restores)
+                .filter(attempt -> !run.members.isOwnAttemptId(attempt.id))
+                .sorted(Comparator.comparingLong(attempt -> attempt.id))
+                .toList();
+        for (Attempt attempt : finished) {
+            attempt.task.stage.times.computed(attempt.input, attempt.workedMillis(run.now), new Speed());
+        }
+        for (Attempt attempt : finished) {
+            attempt.task.stage.times.overtaken(attempt.input, attempt.workedMillis(run.now), attempt.member.speed);
+        }
+    }
+
     void tick() {
         if (run.members.idle().isEmpty() || !pace.takeTurn(run.live.size(), run.now)) {
             return;
@@ -62,6 +79,7 @@ final class Balancer {
                 List<Estimate> live = Lists.map(attempt.task.live, each -> each.estimate(run.now));
                 if (speculation.isWorthCopying(live, attempt.task.attempts, idleSlowness)
                         && speculation.hasRoom(live.getLast(), copies)
+                        && !run.forwardInput.isHeldUpAt(attempt.task, attempt.member)
                         && copy(attempt, placement.idleFor(attempt.task))) {
                     copies++;
                 } else if (copyElsewhere(attempt, live, speculation)) {
@@ -96,6 +114,7 @@ final class Balancer {
         return attempt.ahead
                 && attempt.state == State.WAITING
                 && attempt.member.hasQueue()
+                && !run.forwardInput.isHeldUpAt(attempt.task, attempt.member)
                 && Speculation.canSpare(attempt.task.attempts)
                 && (!attempt.task.isHeavy()
                         || run.now - attempt.assignedMillis >= WorkStealing.moveMillis(attempt.task.cost()));

@@ -58,6 +58,11 @@ final class Heirs {
     }
 
     private @Nullable Member next(Task task, List<Member> candidates, Predicate<Member> isWelcome) {
+        Member quick = inTurn(task, candidates, isWelcome.and(heir -> !heir.speed.isBehind()));
+        return quick != null ? quick : inTurn(task, candidates, isWelcome);
+    }
+
+    private @Nullable Member inTurn(Task task, List<Member> candidates, Predicate<Member> isWelcome) {
         for (int tried = 0; tried < candidates.size(); tried++) {
             Member heir = candidates.get(turn++ % candidates.size());
             if (mayInherit(heir, task) && isWelcome.test(heir)) {

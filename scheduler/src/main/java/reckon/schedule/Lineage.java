@@ -214,7 +214,7 @@ final class Lineage {
         forwardConsumers(task).forEach(this::consider);
     }
 
-    private List<Task> forwardConsumers(Task task) {
+    List<Task> forwardConsumers(Task task) {
         List<Task> consumers = new ArrayList<>(0);
         for (int edge : task.stage.shape.outputs()) {
             if (run.edge(edge).spread() == Spread.FORWARD) {

@@ -25,6 +25,8 @@ final class Member {
 
     /** It is about to leave, so it gets no task and is no home. */
     boolean draining;
+    /** At the latest, once it has said so. */
+    long leavesMillis;
 
     /** A slow sender alone has all of its input, so by its tasks it would seem the quickest. */
     Lag lag = Lag.NONE;

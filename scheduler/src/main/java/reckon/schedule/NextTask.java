@@ -46,7 +46,7 @@ final class NextTask implements WorkStealing.Queued<Task> {
 
     private @Nullable Task mostDelayed(SortedSet<Task> queue, Member thief) {
         return stealing.mostDelayed(
-                queue.stream().filter(task -> task.canRunOn(thief)).iterator());
+                queue.stream().filter(task -> task.canRunOn(thief) && !run.forwardInput.isHeldUpAt(task, task.owner())).iterator());
     }
 
     @Override

@@ -35,6 +35,7 @@ final class Placement {
     }
 
     void queue(Task task) {
+        task.inputBytes = run.bytesOver(task, Spread.PARTITIONED) + run.bytesOver(task, Spread.FORWARD);
         Member member = preferred(task);
         if (member == null && !task.barred.isEmpty()) {
             task.barred.clear();
@@ -46,7 +47,6 @@ final class Placement {
             return;
         }
         parked.remove(task);
-        task.inputBytes = bytesOver(task, Spread.PARTITIONED) + bytesOver(task, Spread.FORWARD);
         task.pullMillis = sources.pullMillis(task);
         backlog.add(task, member);
         fresh.add(task);
@@ -83,38 +83,50 @@ final class Placement {
         if (task.machines != null) {
             return leastBusy(task, task.machines.stream().flatMap(machine -> run.members.onMachine(machine).stream()));
         }
-        if (bytesOver(task, Spread.FORWARD) >= bytesOver(task, Spread.PARTITIONED)) {
-            for (int edge : task.stage.shape.inputs()) {
-                if (run.edge(edge).spread() == Spread.FORWARD) {
-                    for (Task.Holder holder : run.producerOf(edge).tasks.get(task.index).holders) {
-                        if (suits(task, holder.member())) {
-                            return holder.member();
-                        }
-                    }
-                }
-            }
-        }
+        return run.forwardInput
+                .holders(task)
+                .filter(holder -> suits(task, holder))
+                .findFirst()
+                .orElseGet(() -> homeOrOther(task));
+    }
+
+    private @Nullable Member homeOrOther(Task task) {
         Member home = run.members.alive(run.homeOf(task));
-        return home != null && suits(task, home) ? home : leastBusy(task, run.members.all().stream());
+        // A task that runs again must pull its input even at home.
+        return home != null && suits(task, home) && !(task.result != null && wouldDrag(task, home))
+                ? home
+                : leastBusy(task, run.members.all().stream());
+    }
+
+    /** What a loss leaves to do is a wave or two, which is as slow as its slowest worker. So are the tasks that follow it there. */
+    private static boolean wouldDrag(Task task, Member member) {
+        return task.isHeavy() && member.speed.isBehind();
     }
 
     private @Nullable Member leastBusy(Task task, Stream<Member> members) {
         return members.filter(member -> suits(task, member))
-                .min(Comparator.comparingDouble(
-                        member -> (member.load + backlog.sizeAt(member) + 1.0) / member.info.slots()))
+                .min(Comparator.<Member, Boolean>comparing(member -> wouldDrag(task, member))
+                        .thenComparingDouble(
+                                member -> (member.load + backlog.sizeAt(member) + 1.0) / member.info.slots()))
                 .orElse(null);
     }
 
     boolean suits(Task task, Member member) {
-        return run.isUsable(member) && task.canRunOn(member);
+        return (run.isUsable(member) || (member.draining && fitsNotice(task, member))) && task.canRunOn(member);
     }
 
-    private long bytesOver(Task task, Spread spread) {
-        long bytes = 0;
-        for (int edge : task.stage.shape.inputs()) {
-            bytes += run.edge(edge).spread() == spread ? run.edgeBytes[edge] : 0;
+    /** A task whose input the worker would have to hand over leaves it no more to send than before. */
+    private boolean fitsNotice(Task task, Member member) {
+        long bytes = run.forwardInput.isAt(task, member) ? 0 : run.share(member).unreadBytes;
+        return run.hasTimeFor(member, task.stage.times.usualSeconds(), bytes);
+    }
+
+    void requeueUnsuited(Member member) {
+        Task task;
+        while ((task = backlog.firstOwn(member, each -> !suits(each, member))) != null) {
+            backlog.remove(task);
+            queue(task);
         }
-        return bytes / task.stage.tasks.size();
     }
 
     /** Offers newly queued tasks to the workers that suit them best, and then what is left to idle ones. */
@@ -219,7 +231,7 @@ final class Placement {
         return !run.over
                 && !run.attemptLimit.isPaused()
                 && member.takesOrders()
-                && run.isUsable(member)
+                && (run.isUsable(member) || run.hasTimeFor(member, 0, 0))
                 && (!run.isBarredFrom(member) || run.hasAllowance());
     }
 
@@ -233,7 +245,7 @@ final class Placement {
         Task task = first != null && wouldHoard(first, member)
                 ? backlog.firstOwn(member, other -> !wouldHoard(other, member))
                 : first;
-        if (task == null || (task.isHeavy() && member.lag == Lag.AWAITED)) {
+        if (task == null || (member.draining && !fitsNotice(task, member)) || (task.isHeavy() && member.lag == Lag.AWAITED)) {
             return false;
         }
         backlog.remove(task);
@@ -266,6 +278,7 @@ final class Placement {
         attempt.copy = !task.live.isEmpty();
         attempt.restores = task.stored != null;
         run.open(attempt);
+        run.forwardInput.assigned(attempt);
         List<Order.Input> inputs = attempt.restores
                 ? List.of()
                 : task.stage.shape.inputs().stream()

@@ -17,11 +17,13 @@ import reckon.plan.Stage;
 import reckon.protocol.Order;
 import reckon.protocol.RunShape;
 import reckon.protocol.RunShape.EdgeShape;
+import reckon.protocol.RunShape.Spread;
 import reckon.protocol.Topology;
 import reckon.schedule.AttemptView.State;
 import reckon.schedule.policy.CheckpointPrice;
 import reckon.schedule.policy.Exclusions;
 import reckon.schedule.policy.LossRate;
+import reckon.schedule.policy.Notice;
 import reckon.schedule.policy.Smallness;
 
 /** The state of one execution of a run, which {@link RunDriver} and its parts share. It is linear in the tasks. */
@@ -36,6 +38,8 @@ final class Run {
         final Set<Attempt> live = new LinkedHashSet<>();
         /** The tasks of which it is, or was, a holder. */
         final Set<Task> held = new LinkedHashSet<>();
+        /** While it drains: the output that it alone has, and that readers have yet to get. */
+        long unreadBytes;
     }
 
     final RunRequest request;
@@ -51,6 +55,7 @@ final class Run {
     final CheckpointPrice checkpointPrice = new CheckpointPrice();
     final Smallness smallness;
     final Paces paces = new Paces(this);
+    final ForwardInput forwardInput = new ForwardInput(this);
     final Roster roster;
     final Tallies tallies;
     final NewSeries newSeries;
@@ -168,6 +173,23 @@ final class Run {
 
     boolean isUsable(Member member) {
         return member.alive && !member.draining && !avoided.contains(member.address);
+    }
+
+    /** Whether a worker that drains, and so is not usable, could run such a task and still hand over so many bytes. */
+    boolean hasTimeFor(Member member, double taskSeconds, long bytes) {
+        return member.alive
+                && member.draining
+                && !exclusions.isExcluded(member)
+                && new Notice(member.leavesMillis - now, member.info.slots(), member.speed.slowness())
+                        .hasTimeFor(taskSeconds, bytes);
+    }
+
+    long bytesOver(Task task, Spread spread) {
+        long bytes = 0;
+        for (int edge : task.stage.shape.inputs()) {
+            bytes += edge(edge).spread() == spread ? edgeBytes[edge] : 0;
+        }
+        return bytes / task.stage.tasks.size();
     }
 
     Priority priority() {

@@ -72,7 +72,7 @@ final class RunDriver {
         witnesses = new Witnesses(run);
         progress = new Progress(run, lineage, witnesses);
         var heirs = new Heirs(run);
-        drains = new Drains(run, lineage, heirs);
+        drains = new Drains(run, lineage, placement, heirs);
         spareCopies = new SpareCopies(run, heirs);
         lateCopies = new LateCopies(run, placement, lineage);
 
@@ -160,6 +160,7 @@ final class RunDriver {
     private void finishTakingOver() {
         takingOver = false;
         run.avoided.addAll(awaited);
+        balancer.learnFromEarlierLeaders();
         // Readers first, so that output which is gone is not asked for in their name.
         remembered.sort(Comparator.comparingInt(each -> -each.result().stage()));
         remembered.forEach(each -> results.recall(each.member(), each.result()));

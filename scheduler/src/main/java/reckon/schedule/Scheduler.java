@@ -431,7 +431,8 @@ public final class Scheduler {
                 member.lag = heartbeat.lag();
                 members.answerHeartbeat(member);
                 endLeftOvers(member);
-            } else if (report instanceof Report.Draining) {
+            } else if (report instanceof Report.Draining(long leftMillis)) {
+                member.leavesMillis = now + leftMillis;
                 member.draining = true;
                 going().forEach(driver -> driver.drains(member));
             } else if (report instanceof Report.InRun inRun) {

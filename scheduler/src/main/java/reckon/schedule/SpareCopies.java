@@ -35,14 +35,14 @@ final class SpareCopies {
             return;
         }
         double failuresASecond = run.losses.failuresASecond(run.now);
-        if (failuresASecond == 0) {
+        if (failuresASecond == 0 && !run.losses.hasAny() && run.members.alive().stream().noneMatch(each -> each.draining)) {
             return;
         }
         List<Member> candidates = heirs.candidates();
         if (candidates.size() < 2) {
             return;
         }
-        choose(failuresASecond * secondsLeft(candidates), candidates.size());
+        choose(Math.max(1, failuresASecond * secondsLeft(candidates)), candidates.size());
         long machines =
                 candidates.stream().map(each -> each.info.machine()).distinct().count();
         chosen.stream()

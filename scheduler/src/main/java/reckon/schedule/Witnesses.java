@@ -33,7 +33,7 @@ final class Witnesses {
         this.run = run;
     }
 
-    /** The stage has finished, and could not run again without a freed edge. */
+    /** The stage could not run again without a freed edge, or has lost output. */
     void add(StageState stage) {
         isDue |= !stages.get(stage.id);
         stages.set(stage.id);
@@ -45,6 +45,8 @@ final class Witnesses {
 
     void lost(Member member) {
         told.values().forEach(members -> members.remove(member));
+        // A new leader would run these tasks again, and hold their readers back meanwhile.
+        run.stages.stream().filter(stage -> !stage.lost.isEmpty()).forEach(this::add);
         isDue = !stages.isEmpty();
     }
 

@@ -28,7 +28,6 @@ final class FullClose {
     private static final long STORED_BYTES = 44_000_000_000L;
     private static final long LATE_BYTES = 15_000_000_000L;
     private static final long LINES_BYTES = 11_000_000_000L;
-    private static final int PARTITIONS = 768;
     private static final int RANGES = 384;
     private static final Overheads TUNNELS =
             new Overheads(1, 1.4, 0.05, 50e-6, 10e-6, 6e-9, 0, Double.POSITIVE_INFINITY);
@@ -41,11 +40,12 @@ final class FullClose {
         int sample = plan.scan(WORKERS, 0.3, WORKERS, 0);
         int customers = plan.scan(8, 0.8, WORKERS, 0);
         int scan = plan.scan(isRegrouped ? 384 : 1280, isRegrouped ? 0.35 : 0.8, WORKERS, 0);
-        int dedup = plan.stage(
-                PARTITIONS,
-                isRegrouped ? 1.2 : 1.0,
-                plan.hash(scan, PARTITIONS, isRegrouped ? 450_000_000L : 43_000_000_000L),
-                plan.broadcast(sample, 500_000));
+        int partitions = isRegrouped ? 512 : 768;
+        int[] scanned = {
+            plan.hash(scan, partitions, isRegrouped ? 450_000_000L : 43_000_000_000L), plan.broadcast(sample, 500_000)
+        };
+        // As a scan, its tasks are sent ahead and begin to read before their turn.
+        int dedup = isRegrouped ? plan.scan(partitions, 1.9, WORKERS, 0, scanned) : plan.stage(partitions, 1, scanned);
         int totals = plan.stage(
                 RANGES, 0.15, plan.hash(dedup, RANGES, 20_000_000_000L), plan.hash(customers, RANGES, 150_000_000));
         int tiers = plan.stage(WORKERS, 0.3, plan.hash(totals, WORKERS, 60_000_000));
@@ -66,7 +66,7 @@ final class FullClose {
         simulation.input = "s3://night";
         simulation.withholdsBeyondBytes = Long.MAX_VALUE / 2;
         Map<Integer, Long> fetched = isRegrouped
-                ? Map.of(scan, LATE_BYTES / plan.tasks(scan), dedup, STORED_BYTES / PARTITIONS)
+                ? Map.of(scan, LATE_BYTES / plan.tasks(scan), dedup, STORED_BYTES / partitions)
                 : Map.of(scan, (LATE_BYTES + STORED_BYTES) / plan.tasks(scan));
         simulation.bucket.bytesOf = job -> fetched.getOrDefault(job.stage(), 0L);
         simulation.bucket.line.bytesPerSecond = STORE_BYTES_A_SECOND;

@@ -26,6 +26,10 @@ public final class LossRate<W> {
         losses.removeIf(loss -> loss.worker().equals(worker));
     }
 
+    public boolean hasAny() {
+        return !losses.isEmpty();
+    }
+
     public double failuresASecond(long now) {
         int failures = 0;
         long firstMillis = 0;

@@ -5,6 +5,9 @@ public final class Speed {
     /** A worker that is slower than this runs only what is its own. */
     static final double SLOW = 2.5;
 
+    /** One that is slower than this is spared what other workers leave behind. */
+    private static final double BEHIND = 1.5;
+
     /** Shorter times are mostly noise. */
     private static final double LEAST_TELLING_MILLIS = 200;
 
@@ -26,6 +29,10 @@ public final class Speed {
 
     public double slowness() {
         return slowness;
+    }
+
+    public boolean isBehind() {
+        return slowness > BEHIND;
     }
 
     public boolean isSlow() {
