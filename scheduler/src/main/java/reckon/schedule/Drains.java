@@ -10,7 +10,7 @@ import reckon.schedule.AttemptView.State;
 
 /**
  * Has the workers that are about to leave hand their output over to those that stay, the most needed first. Such a worker is
- * no home, but takes tasks for as long as its {@link reckon.schedule.policy.Notice} allows.
+ * no home, but runs the readers of its own forward blocks for as long as its {@link reckon.schedule.policy.Notice} allows.
  */
 final class Drains {
     /** A worker sends copies as they were ordered, so it is given only enough to fill its link. */
@@ -68,9 +68,7 @@ final class Drains {
         Run.Share share = run.share(member);
         lineage.dropHolder(
                 member,
-                share.held.stream()
-                        .filter(task -> onlyAt(member, task) == null)
-                        .toList());
+                share.held.stream().filter(task -> onlyAt(member, task) == null).toList());
         List<Held> held = share.held.stream()
                 .map(task -> new Held(task, worthOf(task, member)))
                 .filter(each -> each.worth() != Worth.NONE)
@@ -84,7 +82,9 @@ final class Drains {
         long bytes = 0;
         for (Held each : held) {
             Task.Holder holder = onlyAt(member, each.task());
-            if (holder != null && each.worth() != Worth.READ_HERE && (copies < COPIES_AT_ONCE || bytes < BYTES_AT_ONCE)) {
+            if (holder != null
+                    && each.worth() != Worth.READ_HERE
+                    && (copies < COPIES_AT_ONCE || bytes < BYTES_AT_ONCE)) {
                 copies++;
                 bytes += each.bytes();
                 heirs.order(each.task(), holder, staying, _ -> true);

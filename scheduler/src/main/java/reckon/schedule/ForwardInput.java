@@ -40,7 +40,9 @@ final class ForwardInput {
 
     void assigned(Attempt attempt) {
         if (attempt.task.isHeavy() && !isAt(attempt.task, attempt.member)) {
-            holders(attempt.task).findFirst().ifPresent(holder -> pullsFrom(holder).add(attempt));
+            holders(attempt.task)
+                    .findFirst()
+                    .ifPresent(holder -> pullsFrom(holder).add(attempt));
         }
     }
 

@@ -45,8 +45,9 @@ final class NextTask implements WorkStealing.Queued<Task> {
     }
 
     private @Nullable Task mostDelayed(SortedSet<Task> queue, Member thief) {
-        return stealing.mostDelayed(
-                queue.stream().filter(task -> task.canRunOn(thief) && !run.forwardInput.isHeldUpAt(task, task.owner())).iterator());
+        return stealing.mostDelayed(queue.stream()
+                .filter(task -> task.canRunOn(thief) && !run.forwardInput.isHeldUpAt(task, task.owner()))
+                .iterator());
     }
 
     @Override

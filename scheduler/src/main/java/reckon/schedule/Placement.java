@@ -115,10 +115,9 @@ final class Placement {
         return (run.isUsable(member) || (member.draining && fitsNotice(task, member))) && task.canRunOn(member);
     }
 
-    /** A task whose input the worker would have to hand over leaves it no more to send than before. */
+    /** A worker that drains runs only the tasks whose input it would have to hand over, which leaves it no more to send. */
     private boolean fitsNotice(Task task, Member member) {
-        long bytes = run.forwardInput.isAt(task, member) ? 0 : run.share(member).unreadBytes;
-        return run.hasTimeFor(member, task.stage.times.usualSeconds(), bytes);
+        return run.forwardInput.isAt(task, member) && run.hasTimeFor(member, task.stage.times.usualSeconds(), 0);
     }
 
     void requeueUnsuited(Member member) {
@@ -245,7 +244,9 @@ final class Placement {
         Task task = first != null && wouldHoard(first, member)
                 ? backlog.firstOwn(member, other -> !wouldHoard(other, member))
                 : first;
-        if (task == null || (member.draining && !fitsNotice(task, member)) || (task.isHeavy() && member.lag == Lag.AWAITED)) {
+        if (task == null
+                || (member.draining && !fitsNotice(task, member))
+                || (task.isHeavy() && member.lag == Lag.AWAITED)) {
             return false;
         }
         backlog.remove(task);

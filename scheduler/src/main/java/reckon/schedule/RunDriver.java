@@ -210,6 +210,7 @@ final class RunDriver {
     }
 
     void drains(Member member) {
+        run.losses.noticed();
         recovery.drains(member);
     }
 

@@ -35,7 +35,7 @@ final class SpareCopies {
             return;
         }
         double failuresASecond = run.losses.failuresASecond(run.now);
-        if (failuresASecond == 0 && !run.losses.hasAny() && run.members.alive().stream().noneMatch(each -> each.draining)) {
+        if (failuresASecond == 0 && !run.losses.isWarned()) {
             return;
         }
         List<Member> candidates = heirs.candidates();

@@ -45,8 +45,10 @@ final class Witnesses {
 
     void lost(Member member) {
         told.values().forEach(members -> members.remove(member));
-        // A new leader would run these tasks again, and hold their readers back meanwhile.
-        run.stages.stream().filter(stage -> !stage.lost.isEmpty()).forEach(this::add);
+        if (member.draining) {
+            // It has not handed over what nobody needs, and a new leader must not take that for unfinished.
+            run.stages.stream().filter(stage -> !stage.lost.isEmpty()).forEach(this::add);
+        }
         isDue = !stages.isEmpty();
     }
 

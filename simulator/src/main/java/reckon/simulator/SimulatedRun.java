@@ -49,7 +49,8 @@ final class SimulatedRun implements HostedRun, HostedRun.Review {
 
     @Override
     public RunSettings settings() {
-        return new RunSettings(run.id(), leadership.input(), "", "UTC", execution.series(), execution.number());
+        return new RunSettings(
+                run.id(), leadership.input(), leadership.input(), "UTC", execution.series(), execution.number());
     }
 
     @Override

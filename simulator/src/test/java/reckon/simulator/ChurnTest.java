@@ -61,6 +61,14 @@ class ChurnTest {
     }
 
     @Test
+    void soDoesANoticeAfterAFailure() {
+        Scenario night = calm().at(1, s -> s.faults.kill(s.worker(1), 2, true))
+                .at(3, s -> s.faults.drain(s.worker(2), Faults.FOR_GOOD));
+        Scenario onlyNotice = calm().at(3, s -> s.faults.drain(s.worker(2), Faults.FOR_GOOD));
+        assertThat(copiesIn(night)).isGreaterThan(5 * copiesIn(onlyNotice));
+    }
+
+    @Test
     void aKeptEdgeIsMadeAgainAtOnceThoughItsDurableSiblingSurvives() {
         var plan = new PlanBuilder();
         int producers = plan.stage(16, 1);

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.Edge.Mode;
 import reckon.protocol.Message;
+import reckon.protocol.PeerMessage;
 import reckon.protocol.Report;
 
 /** Workers get notice, and leave once the others have what they held. */
@@ -57,6 +58,59 @@ class DrainTest {
                 .run();
         assertThat(night.simulation.workers()).hasSize(MACHINES - 1);
         assertThat(night.redoneShare() > 0).isEqualTo(isRedone);
+    }
+
+    /** Four workers of eight slots hold 4 GB of forward blocks when one gets notice. Its link would need 10 s for its share. */
+    private static Scenario forwardChain(long noticeMillis, List<Integer> copiedEdges) {
+        var plan = new PlanBuilder();
+        int first = plan.stage(64, 1);
+        int second = plan.stage(64, 1, plan.forward(first, 4_000_000_000L));
+        int forward = plan.forward(second, 4_000_000_000L);
+        int barrier = plan.stage(1, 2, plan.hash(second, 1, 1_000));
+        plan.stage(64, 1, forward, plan.broadcast(barrier, 1_000));
+        var night = new Scenario(ClusterModel.of(4, 1, 8), plan.build(), 1);
+        night.machine(0).out.bytesPerSecond = 100e6;
+        night.simulation.network.tap = (_, _, packet) -> {
+            if (packet.message() instanceof PeerMessage.Blocks blocks) {
+                blocks.pieces().stream()
+                        .filter(piece -> piece.errand().equals(PeerMessage.Errand.REPLICA))
+                        .forEach(piece -> copiedEdges.add(piece.edge()));
+            }
+            return List.of(packet);
+        };
+        return night.whenFinished(second, 64, (s, _) -> s.faults.drain(s.worker(0), Faults.FOR_GOOD, noticeMillis));
+    }
+
+    @Test
+    void aWorkerWithNoticeRunsTheReadersOfItsOwnBlocks() {
+        List<Integer> copiedEdges = new ArrayList<>();
+        Scenario night = forwardChain(25_000, copiedEdges).run();
+        assertThat(copiedEdges).isEmpty();
+        assertThat(night.redoneShare()).isZero();
+        assertThat(night.seconds()).isLessThan(11);
+    }
+
+    @Test
+    void withTooLittleNoticeItHandsOverOnlyWhatIsStillToBeRead() {
+        List<Integer> copiedEdges = new ArrayList<>();
+        assertThat(forwardChain(8_000, copiedEdges).run().run.isPublished()).isTrue();
+        assertThat(copiedEdges).contains(1).doesNotContain(0);
+    }
+
+    @Test
+    void aNewLeaderDoesNotRunAgainWhatWasNotWorthHandingOver() {
+        var plan = new PlanBuilder();
+        int second = plan.stage(16, 1, plan.forward(plan.stage(16, 1), 16_000_000));
+        plan.stage(3, 20, plan.hash(second, 3, 1_000_000));
+        List<Integer> stages = new ArrayList<>();
+        Scenario night = new Scenario(ClusterModel.of(4, 1, 2), plan.build(), 1)
+                .at(8, s -> s.faults.drain(s.worker(3), Faults.FOR_GOOD, 3_000))
+                .at(12, s -> {
+                    s.simulation.onStart = (_, job) -> stages.add(job.stage());
+                    s.faults.kill(s.leader(), Faults.FOR_GOOD);
+                });
+        assertThat(night.run().run.isPublished()).isTrue();
+        assertThat(stages).doesNotContain(0, second);
     }
 
     @Test

@@ -13,7 +13,7 @@ final class FullClose {
     enum Shape {
         /** The scan reads the stored rows, and sends them through the first exchange. */
         EXCHANGED,
-        /** The scan reads only the late files, and each task of the dedup reads its own stored rows. */
+        /** The scan reads only the late files, and each task of the dedup reads its own stored rows. Its output is stored. */
         REGROUPED
     }
 
@@ -41,11 +41,11 @@ final class FullClose {
         int customers = plan.scan(8, 0.8, WORKERS, 0);
         int scan = plan.scan(isRegrouped ? 384 : 1280, isRegrouped ? 0.35 : 0.8, WORKERS, 0);
         int partitions = isRegrouped ? 512 : 768;
-        int[] scanned = {
-            plan.hash(scan, partitions, isRegrouped ? 450_000_000L : 43_000_000_000L), plan.broadcast(sample, 500_000)
-        };
-        // As a scan, its tasks are sent ahead and begin to read before their turn.
-        int dedup = isRegrouped ? plan.scan(partitions, 1.9, WORKERS, 0, scanned) : plan.stage(partitions, 1, scanned);
+        int dedup = plan.stage(
+                partitions,
+                isRegrouped ? 1.9 : 1,
+                plan.hash(scan, partitions, isRegrouped ? 450_000_000L : 43_000_000_000L),
+                plan.broadcast(sample, 500_000));
         int totals = plan.stage(
                 RANGES, 0.15, plan.hash(dedup, RANGES, 20_000_000_000L), plan.hash(customers, RANGES, 150_000_000));
         int tiers = plan.stage(WORKERS, 0.3, plan.hash(totals, WORKERS, 60_000_000));
@@ -60,6 +60,9 @@ final class FullClose {
         int lines =
                 plan.stage(RANGES, 1.0, plan.forward(charges, 20_000_000_000L), plan.hash(numbers, RANGES, 50_000_000));
         plan.writes(lines);
+        if (isRegrouped) {
+            plan.regrouped(scan);
+        }
 
         night = new Scenario(ClusterModel.of(WORKERS, 1, 8).withProcessors(8, TUNNELS), plan.build(), seed);
         Simulation simulation = night.simulation;
@@ -70,6 +73,10 @@ final class FullClose {
                 : Map.of(scan, (LATE_BYTES + STORED_BYTES) / plan.tasks(scan));
         simulation.bucket.bytesOf = job -> fetched.getOrDefault(job.stage(), 0L);
         simulation.bucket.line.bytesPerSecond = STORE_BYTES_A_SECOND;
+        simulation.storesWork = isRegrouped;
+        simulation.shelf.bytesASecond = Double.POSITIVE_INFINITY;
+        simulation.shelf.up = (worker, bytes, then) -> simulation.bucket.move(worker, worker.machine.out, bytes, then);
+        simulation.shelf.down = (worker, bytes, then) -> simulation.bucket.move(worker, worker.machine.in, bytes, then);
         simulation.upload = (worker, _) -> {
             long now = simulation.events.micros();
             return new Upload(0.3 + (worker.machine.out.pass(LINES_BYTES / RANGES, now) - now) / 1e6, false);

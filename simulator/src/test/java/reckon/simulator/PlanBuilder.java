@@ -76,9 +76,18 @@ final class PlanBuilder {
 
     /** The stage's files all have stored rows. */
     PlanBuilder prepared(int stage) {
+        return withLots(stage, new ShelfHints.Lot(List.of("rows"), 1, 1));
+    }
+
+    /** Those rows lie in slices too, which the readers of its exchange fetch. */
+    PlanBuilder regrouped(int stage) {
+        return withLots(stage, new ShelfHints.Lot(List.of("rows"), List.of("slices"), 1, 1));
+    }
+
+    private PlanBuilder withLots(int stage, ShelfHints.Lot lot) {
         int index = stages.get(stage).source().orElseThrow();
         Source source = sources.get(index);
-        var lots = Lists.map(source.files(), _ -> new ShelfHints.Lot(List.of("rows"), 1, 1));
+        var lots = Lists.map(source.files(), _ -> lot);
         sources.set(index, source.withHints(ShelfHints.of(lots, new TreeMap<>())));
         return this;
     }

@@ -12,6 +12,7 @@ public final class LossRate<W> {
 
     private final long begunMillis;
     private final List<Loss<W>> losses = new ArrayList<>();
+    private boolean hasHadNotice;
 
     public LossRate(long begunMillis) {
         this.begunMillis = begunMillis;
@@ -26,8 +27,13 @@ public final class LossRate<W> {
         losses.removeIf(loss -> loss.worker().equals(worker));
     }
 
-    public boolean hasAny() {
-        return !losses.isEmpty();
+    public void noticed() {
+        hasHadNotice = true;
+    }
+
+    /** Whether it has both lost a worker and had notice for another. Machines are then being taken away. */
+    public boolean isWarned() {
+        return hasHadNotice && !losses.isEmpty();
     }
 
     public double failuresASecond(long now) {
