@@ -199,7 +199,8 @@ public final class ClusterPlanning {
         checkPlaces(request);
         SortedMap<String, RemoteSite> machines = awaitMachines(scheduler);
         PlanningTurns.Turn turn = turns.take(request.project(), Priority.LOW);
-        try (FileRoom.Share room = files.enter(Priority.LOW)) {
+        FileRoom.Share room = files.enter(Priority.LOW);
+        try {
             Supplier<SpreadSite> spread = () -> new SpreadSite(shared, machines)
                     .remembering(shelfOf(request))
                     .within(room::take);
@@ -216,7 +217,13 @@ public final class ClusterPlanning {
                             machines));
                 }
             });
-            return arrivedAt(new ArrivingInput(whole, unreadable, Map.of()), request, now, published.get(), machines);
+            Arrived arrived =
+                    arrivedAt(new ArrivingInput(whole, unreadable, Map.of()), request, now, published.get(), machines);
+            room.keepHalf();
+            return arrived.holding(room);
+        } catch (RuntimeException | Error e) {
+            room.close();
+            throw e;
         } finally {
             turn.release();
         }

@@ -37,6 +37,11 @@ final class FileRoom {
             FileRoom.this.take(this, more);
         }
 
+        /** For a request that has pinned its files and goes on to hold them, without their listing or a plan. */
+        void keepHalf() {
+            halve(this);
+        }
+
         @Override
         public void close() {
             leave(this);
@@ -110,6 +115,11 @@ final class FileRoom {
         return share.files == largest
                 || own <= mostOfOthers / SMALL_PART
                 || all - Math.max(largest, own) <= mostOfOthers * quarters / 4;
+    }
+
+    private synchronized void halve(Share share) {
+        share.files /= 2;
+        notifyAll();
     }
 
     private synchronized void leave(Share share) {

@@ -116,7 +116,12 @@ public final class Preparations {
             show(request, new Latest(() -> none, Map.of()));
             return none;
         }
-        Pass pass = new Pass(request, now, unreadable.values());
+        try (arrived) {
+            return make(new Pass(request, now, unreadable.values()), request, arrived, headStart, ticket);
+        }
+    }
+
+    private Readiness make(Pass pass, PipelineRequest request, Arrived arrived, HeadStart headStart, String ticket) {
         Delivery delivery = new Delivery(arrived.input(), request.expect());
         ScannedChecksums checksums = delivery.whileScanning(arrived.checksums());
         turn.lock();

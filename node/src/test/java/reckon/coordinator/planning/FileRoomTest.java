@@ -48,6 +48,17 @@ class FileRoomTest {
     }
 
     @Test
+    void passesThatHoldTheirFilesLeaveRoomForTheCloseButNotForEveryOtherPass() {
+        Share first = room.enter(Priority.LOW);
+        first.take(14_000);
+        first.keepHalf();
+        mustWait(room.enter(Priority.LOW), 6_000);
+
+        Share close = room.enter(Priority.NORMAL);
+        IntStream.range(0, 14_500).forEach(_ -> close.take(1));
+    }
+
+    @Test
     void aRequestThatHasEndedTakesNothingMore() {
         Share ended = room.enter(Priority.NORMAL);
         ended.close();
