@@ -41,6 +41,22 @@ No two repairs wait for each other. Every circle of runs that read each other's 
 Taken literally, every new night changes every roll-up whose wildcard matches it. A pipeline that reads yesterday's report would then be refused each night. So only a night that its own filter puts before another outdates that one.
 We first meant to call a night late if it passes over a night whose filter passes it. But with `night >= n - 7`, the ninth night is such a one for the first.
 
+## Roll-ups
+
+Since 0.20.0 a late night also outdates a run that reads tables other than its own. The question is how to tell it from a further night.
+
+| Sign | Outcome |
+|---|---|
+| The roll-up's filter has an upper end that the night passes | `amount < 0` has one, so every night would outdate that report. |
+| The night is behind another that was published before the roll-up started | Chosen. The other need not be among those that it read: January's total may run after the first of February. |
+
+Plain nights have no filter that orders them, so the days in their keys do too, among keys that begin alike. That is a guess, but it decides only whether a table that really lacks rows is called stale.
+Keys of the same day are not ordered, or each hourly run would outdate the last hour's report. So a further depot of the latest day, and nights such as `monday`, still outdate nothing.
+The days do not order a table's own nights. The guide's pipeline reads its own tables without a filter, and every late depot would make all later nights stale.
+
+The first version never ended for a late night that reads its roll-up: each repair of that night counted as a new cause. Now only its corrections do.
+`anyHistoryIsRepairedInTheAdvisedOrder` has random days for that, and held for 400 seeds, as did `RecomputedTablesTest`.
+
 ## What was deleted, and what is left
 
 The tests whether a replaced run had been read and whether a path singles out a later night are gone. We did not trace which columns a replaced table went into: a stale table's rows may have been chosen by it, so only a constant would be safe.

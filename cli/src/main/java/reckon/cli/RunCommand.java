@@ -64,7 +64,7 @@ final class RunCommand implements Callable<Integer> {
     @Option(
             names = "--again",
             description =
-                    "Number again in a series whose runs declare no unique index, or let a replacement keep none of the old keys.")
+                    "Number again in a series whose runs declare no unique index, replace a retired night, or let a replacement keep none of the old keys.")
     boolean again;
 
     @Option(

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.Optional;
 import java.util.stream.Stream;
 import reckon.plan.Expr.Comparison;
@@ -16,6 +18,9 @@ import reckon.plan.Span;
 /**
  * The order of the nights of a carried table, which their filters declare: a night that reads its own table {@code WHERE
  * night < 2} comes before one that reads it {@code WHERE night < 3}, whichever was published first.
+ *
+ * <p>A roll-up is a run that reads tables which are not its own. A further night leaves it as it is, but not one that was
+ * already behind a later night when the roll-up started. For that the days in their keys order nights too.
  */
 final class LateNights {
     /** @param fixed the equalities that the night's own table passes, such as its region's */
@@ -33,10 +38,14 @@ final class LateNights {
     /** Those that were published after a later one, their corrections, and the corrections that have moved a night. */
     private final Map<Series, List<Night>> late = new HashMap<>();
 
+    /** By the key of a night that came after a later one, the turn of the first such. */
+    private final Map<String, Long> overtaken = new HashMap<>();
+
     LateNights(PublishedRuns runs, Lineage lineage) {
         this.runs = runs;
         this.lineage = lineage;
         Map<Series, Night> last = new HashMap<>();
+        Map<Series, NavigableMap<Limit, Long>> fronts = new HashMap<>();
         List<Run> filtering = runs.matching(
                 "filters with an end",
                 (_, run) -> Lineage.provenanceOf(run).readings().stream()
@@ -52,8 +61,35 @@ final class LateNights {
                     late.computeIfAbsent(night.series, _ -> new ArrayList<>()).add(night);
                     lateKeys.add(run.key());
                 }
+                if (place.equals(run)) {
+                    noteOvertaken(run, fronts.computeIfAbsent(night.series, _ -> new TreeMap<>(Limit::compareWith)), night.end);
+                }
             }
         }
+        if (!runs.matching("roll-ups", LateNights::isRollUp).isEmpty()) {
+            Map<String, NavigableMap<Integer, Long>> days = new HashMap<>();
+            runs.matching("first runs of a night", (_, run) -> run.profile().replaces() == null && run.profile().provenance() != null)
+                    .stream()
+                    .sorted(PublishedRuns.IN_TURNS)
+                    .forEach(run -> DatedKey.of(run.key())
+                            .ifPresent(key -> noteOvertaken(run, days.computeIfAbsent(key.stem(), _ -> new TreeMap<>()), key.day())));
+        }
+    }
+
+    /** @param front the turn of each night that was the latest when it came, by its place in the order */
+    private <T> void noteOvertaken(Run run, NavigableMap<T, Long> front, T place) {
+        Map.Entry<T, Long> later = front.higherEntry(place);
+        if (later == null) {
+            front.putIfAbsent(place, Lineage.turnOf(run));
+        } else {
+            overtaken.merge(run.key(), later.getValue(), Math::min);
+        }
+    }
+
+    private static boolean isRollUp(PublishedRuns runs, Run run) {
+        Lineage lineage = new Lineage(runs);
+        return Lineage.provenanceOf(run).readings().stream()
+                .anyMatch(reading -> run.profile().tables().stream().noneMatch(table -> lineage.shows(reading, run, table)));
     }
 
     /** Whether a correction is another night than the first run of its line, as after a wrong variable. */
@@ -63,20 +99,34 @@ final class LateNights {
     }
 
     boolean isEmpty() {
-        return late.isEmpty();
+        return late.isEmpty() && overtaken.isEmpty();
     }
 
-    /** The turn of the last earlier night that a run would have read by this path, had that not come too late; or 0. */
-    long missedBy(Run run, Reading reading, long seen) {
+    /** The late nights, or their replacements, that a run would have read by this path had they come in time. */
+    Stream<Run> missedBy(Run run, Reading reading, long seen) {
+        if (!overtaken.isEmpty() && carriedBy(run, reading).isEmpty()) {
+            return missedByRollUp(reading, seen);
+        }
         return (late.isEmpty() ? Stream.<Night>of() : nightsOf(run, reading))
                 .flatMap(own -> late.getOrDefault(own.series, List.of()).stream()
                         .filter(other -> other.comesBefore(own)
                                 && Lineage.turnOf(Lineage.placeOf(other.run, runs)) > seen
                                 && lineage.wouldRead(reading, other.run)
                                 && !lineage.wouldRead(other.reading, run)))
-                .mapToLong(other -> Lineage.turnOf(other.run))
-                .max()
-                .orElse(0);
+                .map(Night::run);
+    }
+
+    private Stream<Run> missedByRollUp(Reading reading, long seen) {
+        return overtaken.entrySet().stream()
+                .filter(night -> night.getValue() <= seen)
+                .flatMap(night -> runs.find(night.getKey()).stream())
+                .filter(night -> Lineage.turnOf(night) > seen)
+                .map(runs::standingFor)
+                .filter(night -> lineage.wouldRead(reading, night));
+    }
+
+    private List<String> carriedBy(Run run, Reading reading) {
+        return Lists.filter(run.profile().tables(), table -> lineage.shows(reading, run, table));
     }
 
     /** Of the standing nights that a replacement's filter passes, the one with the greatest values in the column of its end. */
@@ -106,7 +156,7 @@ final class LateNights {
     }
 
     private Stream<Night> nightsOf(Run run, Reading reading) {
-        List<String> carried = Lists.filter(run.profile().tables(), table -> lineage.shows(reading, run, table));
+        List<String> carried = carriedBy(run, reading);
         if (carried.isEmpty()) {
             return Stream.of();
         }

@@ -8,6 +8,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
+import reckon.plan.Retention;
 import reckon.plan.published.RunProfile;
 
 /** What a run must be to take another's place. {@link IndexRules} has what concerns its keys. */
@@ -56,6 +57,14 @@ public final class Replacements {
                     Reason.ALREADY_REPLACED,
                     "Run '%s' is already replaced by '%s'. To correct it once more, give --replaces '%s'."
                             .formatted(key, standing, standing)));
+        }
+        if (line.getFirst().retention() != Retention.KEPT
+                && !line.getFirst().result().drawn().isEmpty()
+                && profile.indexes() != null
+                && !profile.use().waivers().again()) {
+            return Optional.of(new Refused(Reason.INVALID, """
+                    Run '%s' is retired, so no pipeline can read its numbered rows to credit them, and this replacement \
+                    would bill beside them. If you credit them from a copy of your own, or need not, give --again.""".formatted(key)));
         }
         return line.stream()
                 .map(Run::key)

@@ -30,7 +30,7 @@ import reckon.plan.TableOutline;
  * Provenance}s, and never changes.
  *
  * <ol>
- *   <li>A table is stale once a table that its run was shown is replaced or goes stale, or an earlier night of its own
+ *   <li>A table is stale once a table that its run was shown is replaced or goes stale, or a night that it should have had
  *       {@linkplain LateNights comes late}.
  *   <li>Only the run's filter spares it, if that rules out the old rows and the new ones; a stale table's new rows are not
  *       known yet.
@@ -304,8 +304,7 @@ public final class StaleTables {
         Run run = reader.run;
         SortedMap<String, Fault> faults = new TreeMap<>();
         for (Reading reading : provenanceOf(run).readings()) {
-            long missed = late.missedBy(run, reading, reader.seen);
-            Fault fault = faultOf(reader, reading).and(new Fault(missed, missed, missed == 0));
+            Fault fault = late.missedBy(run, reading, reader.seen).map(this::lackOf).reduce(faultOf(reader, reading), Fault::and);
             if (fault.since > 0) {
                 reading.tables().forEach(table -> faults.merge(table, fault, Fault::and));
             }
@@ -330,6 +329,11 @@ public final class StaleTables {
                 stale.computeIfAbsent(run.key(), _ -> new ArrayList<>()).add(table);
             }
         });
+    }
+
+    /** The repair of a late night is no new cause, or that of a night which reads its roll-up would never end. */
+    private Fault lackOf(Run night) {
+        return new Fault(turnOf(night), Math.max(turnOf(Lineage.placeOf(night, runs)), causeOf(night)), false);
     }
 
     private static long causeOf(Run replacement) {

@@ -33,7 +33,14 @@ final class Unpublished {
         }
         advanceTo(mark);
         useNumbersOf(run);
-        return new Reply.Changed(book.put(run.in(State.PUBLISHED, run.result())));
+        return new Reply.Changed(book.put(outdating(run).in(State.PUBLISHED, run.result())));
+    }
+
+    /** The corrections that release 0.15.0 has published were followed up by hand. One that it only committed was not. */
+    private static Run outdating(Run run) {
+        return run.state() == State.COMMITTED && run.profile().replaces() != null
+                ? run.with(run.profile().with(Lineage.provenanceOf(run)))
+                : run;
     }
 
     Reply markVoid(String runId, WarehouseMark mark, boolean keepsNumbers) {

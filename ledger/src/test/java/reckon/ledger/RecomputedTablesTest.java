@@ -190,9 +190,15 @@ class RecomputedTablesTest {
                 .toList();
     }
 
-    /** A night builds on all earlier ones. A report sums up those that were there when it ran. */
+    /** A night builds on all earlier ones. A report sums up all up to the latest that was there when it ran. */
     private List<Row> recomputed(Line line) {
-        return compute(line, line.kind.equals("night") ? linesOf("night") : line.shown, this::recomputed);
+        int latest = line.shown.stream().mapToInt(other -> other.night).max().orElse(0);
+        List<Line> sources = switch (line.kind) {
+            case "night" -> linesOf("night");
+            case "dunning" -> Lists.filter(linesOf("night"), other -> other.night <= latest);
+            default -> line.shown;
+        };
+        return compute(line, sources, this::recomputed);
     }
 
     private List<String> differing() {

@@ -11,6 +11,8 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import reckon.plan.Json;
 import reckon.plan.Lists;
 import reckon.plan.Provenance;
@@ -38,6 +40,46 @@ class StaleTablesTest {
         assertThat(ledger.admit("sum", report("night-*/moves/*.parquet")).state())
                 .isEqualTo(Run.State.RUNNING);
         assertThat(refusalOf("night-5", night(null))).containsSubsequence("'night-3'  # balance", "'night-4'");
+    }
+
+    @Test
+    void nightWhoseKeyHasAnEarlierDayOutdatesTheRollUpsThatStartedAfterALaterOne() {
+        String january = "night-2027-01-*/moves/*.parquet";
+        ledger.publish("night-2027-01-04", night(null));
+        ledger.publish("early", report(january));
+        ledger.publish("night-2027-02-01", night(null));
+        ledger.publish("january", report(january));
+        ledger.publish("february", report("night-2027-02-*/moves/*.parquet"));
+        ledger.publish("night-2027-02-01-late", night(null));
+        ledger.publish("night-2027-02-02", night(null));
+        ledger.publish("other-2027-01-01", report("none/t/*.parquet"));
+        assertThat(staleKeys()).isEmpty();
+
+        ledger.publish("night-2027-01-05", night(null));
+
+        assertThat(stale().madeStaleBy(ledger.run("night-2027-01-05"))).containsExactly("january");
+        recoverFrom(ledger.receipts);
+        assertThat(refusalOf("pay", report("january*/sum/*.parquet"))).contains("--replaces 'january'");
+        ledger.publish("january-b", profile("january", Waivers.NONE, "sum", january));
+        assertThat(staleKeys()).isEmpty();
+    }
+
+    @Test
+    void lateNightThatReadsItsRollUpIsRepairedWithIt() {
+        String sums = "sum*/sum/*.parquet";
+        ledger.publish("night-20270103", profile(null, Waivers.NONE, "balance", sums));
+        ledger.publish("sum", report(BALANCES));
+        ledger.publish("night-20270102", profile(null, Waivers.NONE, "balance", sums));
+        assertThat(staleKeys()).contains("sum");
+
+        for (int round = 0; round < 2 && !staleKeys().isEmpty(); round++) {
+            for (String key : advised("all-" + round)) {
+                ledger.publish(
+                        key + "b",
+                        key.startsWith("sum") ? profile(key, Waivers.NONE, "sum", BALANCES) : profile(key, Waivers.NONE, "balance", sums));
+            }
+        }
+        assertThat(staleKeys()).isEmpty();
     }
 
     @Test
@@ -120,8 +162,9 @@ class StaleTablesTest {
     }
 
     /** Four pipelines read each other at random, in circles too. Each repair follows the advice. */
-    @Test
-    void anyHistoryIsRepairedInTheAdvisedOrder() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anyHistoryIsRepairedInTheAdvisedOrder(boolean hasLateNights) {
         for (int seed = 0; seed < Integer.getInteger("seeds", 60); seed++) {
             Random random = new Random(seed);
             ledger = new Scripted("one").asking("same");
@@ -135,7 +178,7 @@ class StaleTablesTest {
             for (int step = 0; step < 16; step++) {
                 String replaced =
                         step > 2 && random.nextInt(3) == 0 ? standing.get(random.nextInt(standing.size())) : null;
-                String key = replaced == null ? "p" + random.nextInt(4) + "-" + step : replaced + "b";
+                String key = replaced == null ? "p" + random.nextInt(4) + (hasLateNights ? "-2027011" + random.nextInt(10) : "") + "-" + step : replaced + "b";
                 for (int repairs = 0; ; repairs++) {
                     assertThat(repairs).as("seed %d", seed).isLessThan(40);
                     Run run = ledger.admit(key, reading(replaced, paths.get(key.charAt(1) - '0')));

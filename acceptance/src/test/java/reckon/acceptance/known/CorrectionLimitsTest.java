@@ -2,6 +2,7 @@ package reckon.acceptance.known;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,12 +11,15 @@ import reckon.ledger.Command;
 import reckon.ledger.LedgerState;
 import reckon.ledger.Reply;
 import reckon.ledger.Run;
+import reckon.plan.published.Receipt;
+import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.IndexUse;
 import reckon.plan.published.RunProfile;
 
-/** Corrections that the ledger takes, although it should guard more. */
+/** Corrections across an upgrade or a retirement. */
 class CorrectionLimitsTest {
     private final LedgerState ledger = new LedgerState();
+    private final List<Receipt> receipts = new ArrayList<>();
     private long entries;
 
     CorrectionLimitsTest() {
@@ -29,9 +33,14 @@ class CorrectionLimitsTest {
         publish("month", profile("total", null, "day*/bills/*.parquet"), Map.of());
         publish("day-b", profile("bills", "day"), Map.of());
 
-        List<String> stale = ledger.view().published().stale().of(run("month"));
+        assertThat(ledger.view().published().stale().of(run("month"))).containsExactly("total");
+
+        LedgerState rebuilt = new LedgerState();
+        rebuilt.apply(1, 1, new Command.Identify("other"));
+        rebuilt.apply(2, 1, new Command.CatchUp(receipts));
+        List<String> stale = rebuilt.view().published().stale().of(rebuilt.view().run("month").orElseThrow());
         ExpectedToFail.because(
-                "it looks like the old corrections that operators have followed up by hand",
+                "its manifest looks like those of the old corrections that operators have followed up by hand",
                 () -> assertThat(stale).containsExactly("total"));
     }
 
@@ -40,10 +49,17 @@ class CorrectionLimitsTest {
         publish("night", profile("bills", null), Map.of("INV", 1L));
         apply(new Command.Retire("night", true));
 
-        Reply reply = admit("night-b", profile("bills", "night"), true);
-        ExpectedToFail.because(
-                "nothing asks whether its invoices can still be credited",
-                () -> assertThat(reply).isInstanceOf(Reply.Refused.class));
+        assertThat(admit("night-b", profile("bills", "night"), true).toString()).contains("is retired", "--again");
+        var again = new IndexUse(List.of(), List.of(), List.of(), List.of(), new Waivers(false, true));
+        publish("night-b", new RunProfile(true, List.of("bills"), List.of(), "night", null, again), Map.of("INV", 1L));
+    }
+
+    @Test
+    void aRetiredNightWithoutNumbersIsReplaced() {
+        publish("night", profile("report", null), Map.of());
+        apply(new Command.Retire("night", true));
+
+        publish("night-b", profile("report", "night"), Map.of());
     }
 
     private static RunProfile profile(String table, String replaces, String... reads) {
@@ -61,6 +77,7 @@ class CorrectionLimitsTest {
         var execution = ledger.view().execution(id).orElseThrow();
         apply(new Command.Publish(
                 id, 1, execution.number(), execution.series(), new TreeMap<>(drawn), List.of(), "{}"));
+        receipts.add(ledger.view().unpublished().getFirst().receipt());
         apply(new Command.MarkPublished(id, null));
         assertThat(run(key).state()).isEqualTo(Run.State.PUBLISHED);
     }

@@ -110,21 +110,20 @@ class CarriedBalanceTest {
         office.publish("sum", ROLL_UP);
 
         List<String> stale = madeStale(office.publish("night-2", NIGHT, "variables", variables(2, 100)));
-        assertThat(stale).contains(key("night-3"));
-        ExpectedToFail.because(
-                "only the nights of the carried table are in an order",
-                () -> assertThat(stale).contains(key("sum")));
+        assertThat(stale).containsExactly(key("night-3"), key("sum"));
     }
 
     @Test
     void aLateNightOutdatesALaterOneWhoseFilterGivesNoOrder() {
         String night = NIGHT.replace("WHERE night <", "WHERE abs(night) <");
         List.of(1, 3).forEach(n -> office.publish("night-" + n, night, "variables", variables(n, 100)));
+        office.publish("sum", ROLL_UP);
 
         List<String> stale = madeStale(office.publish("night-2", night, "variables", variables(2, 100)));
+        ExpectedToFail.because("these keys have no days either", () -> assertThat(stale).contains(key("sum")));
         ExpectedToFail.because(
                 "only a comparison of a column with a constant gives the nights an order",
-                () -> assertThat(stale).containsExactly(key("night-3")));
+                () -> assertThat(stale).contains(key("night-3")));
     }
 
     @Test

@@ -15,6 +15,7 @@ record Rules(Set<Claim> indexes, List<Run> runs) {
     enum Reason {
         KEY_USED("already has a run|has changed|retired"),
         NOT_REPLACEABLE("replaced|being replaced"),
+        NOT_CREDITABLE("is retired, so no pipeline"),
         NO_INDEX("declares no unique index"),
         OTHER_INDEXES("does not declare|no claims in"),
         NULL_KEY("is NULL in"),
@@ -71,6 +72,10 @@ record Rules(Set<Claim> indexes, List<Run> runs) {
 
         Set<Reason> reasons = new HashSet<>();
         againstItsSeries(bill, others).ifPresent(reasons::add);
+        if (!bill.is(Bill.Trait.AGAIN)
+                && find(bill.replaces()).filter(old -> retired.contains(old.bill.key()) && !old.billed.isEmpty()).isPresent()) {
+            reasons.add(Reason.NOT_CREDITABLE);
+        }
         if (bill.replaces() != null && others.size() == standing().size()) {
             reasons.add(Reason.NOT_REPLACEABLE);
         } else if (!bill.is(Bill.Trait.UNDECLARED)) {
