@@ -28,11 +28,17 @@ looks the same. `series separate` is for that, and is an amendment, so the logbo
 ## What the seeded backups found
 
 With the rule in place, `BackupStoriesTest` still repeated a number on its first run. A correction outside had drawn the last numbers, the restore lost it, and the project's next night drew them again:
-the client held a project's run only to that project's notes. It now adds its notes of the series outside that have a twin in the project. A project's own token cannot see those, so there
-the operator's step of passing over the numbers on both sides is the only guard.
+the client held a project's run only to that project's notes. It now adds its notes of the series outside that have a twin in the project. Since 0.20.0 [a project's own token is held to them too](bugs/projects-token-is-not-held-to-the-notes.md).
+
+## What 0.20.0 added
+
+- [A series without runs above 0](bugs/move-is-forgotten-with-its-runs.md) does not draw behind its twin, wherever that began.
+- [A project's token cannot tie its series to one outside.](bugs/tenant-holds-up-a-series-outside.md)
+- [A start just where another project's series stands](bugs/numbers-repeat-between-two-projects.md) is refused.
 
 ## What it does not cover
 
-- Two projects are never compared. Hundreds of tenants begin at similar numbers under one name, and each would need the exception.
+- Two projects are never compared when they draw. Hundreds of tenants begin at similar numbers under one name, and each would need the exception.
 - A series that goes on under another name.
-- A project's operator can start a series of the name of one outside, and so hold up the nights outside until an operator calls it separate. The refusal also tells a project where the series outside stands.
+- A lost project's key, from a client without notes. If the backup is older than the project, the cluster has the same state as one that never had it, and `beta/tuesday` is the same request as an ordinary `eu/tuesday`.
+  To refuse every new prefix would stop keys such as `depot-17/monday`, and would need a way to declare a prefix. To refuse it only on clusters with projects would still do that, and miss the first project. So it stays open.

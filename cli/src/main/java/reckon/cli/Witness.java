@@ -74,7 +74,7 @@ final class Witness {
         }
         for (Note note : known) {
             note.series().forEach((name, last) -> {
-                if (standing.path("series").path(name).asLong(0) < last) {
+                if (standing.path(standing.path("continued").has(name) ? "continued" : "series").path(name).asLong(0) < last) {
                     lost.merge(name, last, Math::max);
                 }
             });
@@ -102,10 +102,11 @@ final class Witness {
         }
     }
 
-    /** Its project's series, and those outside which they may continue. A project's token sees none of the latter. */
+    /** Its project's series, and those outside which they may continue. A project's token is told which do. */
     private boolean concernsTheRun(String series, Note note) {
         String twin = prefix() + series;
         return series.startsWith(prefix())
+                || standing.path("continued").has(series)
                 || (!standing.has("confined")
                         && (note.series().containsKey(twin)
                                 || standing.path("series").has(twin)));

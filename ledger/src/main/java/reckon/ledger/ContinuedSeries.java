@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reckon.ledger.Reply.Reason;
@@ -18,10 +20,10 @@ import reckon.plan.index.Amendment;
 
 /**
  * {@code INV} and {@code acme/INV} give out one sequence of numbers if the later of them was started where the other had begun,
- * or beyond. Only the one that is further may then draw. All of that follows from the runs, so it holds after any restore, and
+ * or beyond, or while one has no runs to show where it began. Only the one that is further may then draw. All of that follows from the runs, so it holds after any restore, and
  * for what earlier releases have moved. See journal/continued-series.md.
  */
-record ContinuedSeries(Book book) {
+public record ContinuedSeries(LedgerView book) {
     /** @param further has the same name across the border, and has given out more */
     private record Pair(String own, String further, long furtherEnd) {}
 
@@ -31,6 +33,15 @@ record ContinuedSeries(Book book) {
         boolean continues(Start other) {
             boolean isLater = atMillis == other.atMillis ? other.after > 0 : atMillis > other.atMillis;
             return isLater && after > 0 && after >= other.after;
+        }
+
+        boolean hasRuns() {
+            return atMillis != Long.MAX_VALUE;
+        }
+
+        /** A restore may have lost all of its runs, and with them where it began. */
+        boolean isUnknown() {
+            return !hasRuns() && after > 0;
         }
 
         Start earliest(Start other) {
@@ -44,6 +55,55 @@ record ContinuedSeries(Book book) {
         return pairs.stream()
                 .flatMap(pair -> continuationIn(pair, starts).map(later -> refusal(pair, later)).stream())
                 .findFirst();
+    }
+
+    /** Whether a project's series without runs would come to continue the one outside, if it stood there. */
+    public boolean wouldJoinTheOutside(String series, long last) {
+        String project = book.ownerOf(series);
+        return last > 0
+                && outsideOf(project, series).filter(twin -> book.committedEndOf(twin).isPresent() && !continuedBy(project).containsKey(twin)).isPresent()
+                && !isSeparated(series)
+                && endOf(series) < last
+                && !startOf(series).hasRuns();
+    }
+
+    /** Another project's series of that name, whose runs have stopped just where this new one is to begin. */
+    public Optional<String> leftBehindBy(String series, long last) {
+        String project = book.ownerOf(series);
+        return project.isEmpty() || last == 0 || book.committedEndOf(series).isPresent() || isSeparated(series)
+                ? Optional.empty()
+                : book.projects().stream()
+                        .map(other -> Project.fullName(other.name(), Project.shortName(project, series)))
+                        .filter(twin -> endOf(twin) == last && startOf(twin).hasRuns())
+                        .findFirst();
+    }
+
+    /** Where the series outside stand that the project's continue. One that is not there may be lost, and stands at 0. */
+    public SortedMap<String, Long> continuedBy(String project) {
+        List<Pair> pairs = book.committedSeriesIn(project).keySet().stream()
+                .flatMap(own -> outsideOf(project, own).map(twin -> new Pair(own, twin, endOf(twin))).stream())
+                .toList();
+        Map<String, Start> starts = startsOf(pairs.stream().flatMap(pair -> Stream.of(pair.own, pair.further)));
+        SortedMap<String, Long> ends = new TreeMap<>();
+        pairs.stream()
+                .filter(pair -> book.committedEndOf(pair.further).isPresent()
+                        ? continuationIn(pair, starts).isPresent()
+                        : requireNonNull(starts.get(pair.own)).after > 0 && !isSeparated(pair.own))
+                .forEach(pair -> ends.put(pair.further, pair.furtherEnd));
+        return ends;
+    }
+
+    private Optional<String> outsideOf(String project, String series) {
+        return Optional.of(Project.shortName(project, series))
+                .filter(twin -> !project.isEmpty() && book.ownerOf(twin).isEmpty());
+    }
+
+    private Start startOf(String series) {
+        return requireNonNull(startsOf(Stream.of(series)).get(series));
+    }
+
+    private boolean isSeparated(String series) {
+        return book.amendments().stream().anyMatch(batch -> batch.amendments().contains(new Amendment.Separated(series)));
     }
 
     private List<Pair> pairsOf(String project, Set<String> series) {
@@ -86,8 +146,8 @@ record ContinuedSeries(Book book) {
         Start own = requireNonNull(starts.get(pair.own));
         Start further = requireNonNull(starts.get(pair.further));
         return Optional.ofNullable(own.continues(further) ? pair.own : further.continues(own) ? pair.further : null)
-                .filter(later -> book.amendments().stream()
-                        .noneMatch(batch -> batch.amendments().contains(new Amendment.Separated(later))));
+                .or(() -> Optional.of(pair.own).filter(_ -> own.isUnknown() && !isSeparated(pair.further)))
+                .filter(later -> !isSeparated(later));
     }
 
     private static Refused refusal(Pair pair, String later) {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -231,6 +232,8 @@ class ProjectRulesTest {
         draw("mon", "INV", 2);
         apply(new Command.StartSeries("a/INV", 0));
         apply(new Command.StartSeries("b/INV", 40));
+        assertThat(draw("b/first", "b/INV", 1)).contains("series separate b/INV`");
+        apply(new Command.Amend(List.of(new Amendment.Batch(1, 1, List.of(new Amendment.Separated("b/INV")))), null));
 
         for (int night = 0; night < 2; night++) {
             assertThat(draw("a/" + night, "a/INV", 1)).matches("\\d+ to \\d+");
@@ -247,6 +250,27 @@ class ProjectRulesTest {
 
         assertThat(draw(behind + "wed", behind + "INV", 2)).contains("series advance " + behind + "INV 5\n");
         assertThat(draw(further + "wed", further + "INV", 2)).isEqualTo("6 to 7");
+        assertThat(draw(behind + "thu", behind + "INV", 2)).contains("series advance " + behind + "INV 7\n");
+        apply(new Command.AdvanceSeries(behind + "INV", 7));
+        assertThat(draw(behind + "thu", behind + "INV", 2)).isEqualTo("8 to 9");
+        assertThat(draw(further + "thu", further + "INV", 2)).contains("series advance " + further + "INV 9\n");
+    }
+
+    @Test
+    void aProjectIsToldOnlyOfTheSeriesOutsideThatItContinues() {
+        List.of("INV", "FEES", "DUES").forEach(name -> draw("mon-" + name, name, 2));
+        Map.of("a/INV", 2L, "a/FEES", 0L, "a/DUES", 2L, "a/LOST", 7L, "a/OWN", 0L)
+                .forEach((name, last) -> apply(new Command.StartSeries(name, last)));
+        apply(new Command.Amend(List.of(new Amendment.Batch(1, 1, List.of(new Amendment.Separated("a/DUES")))), null));
+        draw("a/tue", "a/INV", 5);
+        ContinuedSeries series = new ContinuedSeries(ledger.view());
+
+        assertThat(series.continuedBy("a")).isEqualTo(Map.of("INV", 2L, "LOST", 0L));
+        assertThat(Stream.of("a/INV", "a/FEES", "a/DUES", "a/OWN", "b/INV").filter(name -> series.wouldJoinTheOutside(name, 50)))
+                .containsExactly("a/FEES", "b/INV");
+        assertThat(series.leftBehindBy("b/INV", 7)).hasValue("a/INV");
+        assertThat(series.leftBehindBy("b/INV", 8)).isEmpty();
+        assertThat(series.leftBehindBy("b/LOST", 7)).isEmpty();
     }
 
     @Test

@@ -28,6 +28,7 @@ import reckon.coordinator.checks.RunChecks;
 import reckon.coordinator.member.Majority;
 import reckon.coordinator.member.RecordedAnswers;
 import reckon.coordinator.project.Border;
+import reckon.coordinator.project.SeriesStarts;
 import reckon.coordinator.project.GuestRoots;
 import reckon.coordinator.query.Audience;
 import reckon.ledger.Announcement;
@@ -136,16 +137,18 @@ record CoordinatorApi(
                 Route.get(
                         "/v1/runs/*/detail",
                         request -> majority.read(runIn(request))
+                                .filter(run -> Audience.has(run, request.caller()))
                                 .flatMap(leadership.get().views()::detail)),
                 Route.get(
                         "/v1/runs/*/analysis",
                         request -> majority.read(runIn(request))
+                                .filter(run -> Audience.has(run, request.caller()))
                                 .flatMap(leadership.get().views()::analysis)),
                 Route.get("/v1/runs/*/admission", request -> admission(leadership.get(), request.argument())),
                 Route.slowGet("/v1/runs/*/output", request -> output(request.argument(), request.caller())),
                 Route.postAnew("/v1/runs/*/cancel", request -> cancel(leadership.get(), request))
                         .openTo(TokenRole.ANALYST),
-                Route.slowGet("/v1/runs/*/record", request -> record(leadership.get(), request.argument())),
+                Route.slowGet("/v1/runs/*/record", request -> record(leadership.get(), request.argument(), request.caller())),
                 answers.once(Route.post("/v1/runs/*/retire", request -> retire(leadership.get(), request))),
                 answers.once(Route.post(
                         "/v1/series/*",
@@ -165,12 +168,12 @@ record CoordinatorApi(
                 new Border(majority).pass(request.bodyAs(PipelineRequest.class), request.caller()), request.caller());
     }
 
-    private Optional<ObjectNode> record(Leadership leader, String key) {
+    private Optional<ObjectNode> record(Leadership leader, String key, Caller caller) {
         leader.publisher().requireInStep();
         return majority.readFresh(view -> view.run(key))
                 .map(run -> ShownRun.of(
                         run,
-                        leader.views().status(run),
+                        leader.views().status(run, caller),
                         majority,
                         warehouse,
                         warehouseAddress,
@@ -201,7 +204,7 @@ record CoordinatorApi(
                                     pipeline,
                                     submissionIdOf(request),
                                     caller.name(),
-                                    request.query().get("compared_with")));
+                                    request.query().get("compared_with")), caller);
         } catch (QueueFullException e) {
             announce(request);
             throw e;
@@ -282,7 +285,7 @@ record CoordinatorApi(
             // The warehouse has no record of its end.
             majority.secure();
         }
-        return run.map(leader.views()::status);
+        return run.map(found -> leader.views().status(found, request.caller()));
     }
 
     private Optional<Run> awaitEnd(Leadership leader, Function<LedgerView, Optional<Run>> find, Duration limit) {
@@ -386,7 +389,7 @@ record CoordinatorApi(
                     "Nothing of this token's is open under key '%s' any more, but a submission of '%s' can still start it. To cancel that too"
                             .formatted(key, String.join("', '", spared)));
         }
-        return run.map(leader.views()::status)
+        return run.map(found -> leader.views().status(found, caller))
                 .or(() -> waiting.stream()
                         .filter(ticket -> majority.read(view -> view.isCancelled(ticket.id)))
                         .findFirst()
@@ -429,7 +432,7 @@ record CoordinatorApi(
                 .await(
                         LONGEST_RETIREMENT,
                         () -> leader.publisher().isClosed() || retired.get().isPresent());
-        return Optional.of(leader.views().status(retired.get().orElseThrow(majority::notLeader)));
+        return Optional.of(leader.views().status(retired.get().orElseThrow(majority::notLeader), request.caller()));
     }
 
     private Map<String, Long> moveSeries(Leadership leader, Request request, BiFunction<String, Long, Command> move) {
@@ -437,7 +440,13 @@ record CoordinatorApi(
                 .orElseThrow(() -> new ReckonException(ReckonException.Kind.USAGE, "the request needs `last`"));
         leader.publisher().requireInStep();
         String name = request.argument();
-        Reply reply = majority.apply(move.apply(name, last));
+        Command command = move.apply(name, last);
+        SeriesStarts starts = new SeriesStarts(majority);
+        starts.requireRightToMove(request.caller(), name, last);
+        if (command instanceof Command.StartSeries) {
+            starts.requireNoMoveBetweenProjects(request.caller(), name, last);
+        }
+        Reply reply = majority.apply(command);
         Long standing = majority.read(LedgerView::series).get(name);
         // Either answer tells where the series stands.
         if (standing != null) {

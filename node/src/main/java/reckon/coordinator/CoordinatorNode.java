@@ -147,7 +147,7 @@ public final class CoordinatorNode implements AutoCloseable {
                         warehouse,
                         guests,
                         () -> leader.get().admission(),
-                        run -> leader.get().views().status(run))
+                        (run, caller) -> leader.get().views().status(run, caller))
                 .routes());
         new ProjectApi(majority, warehouse, publisher).routes().forEach(route -> routes.add(answers.once(route)));
         routes.addAll(new RepairApi(majority, peers, leader).routes());

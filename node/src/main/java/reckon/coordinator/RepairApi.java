@@ -10,6 +10,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import reckon.api.Request;
+import reckon.api.Caller;
 import reckon.api.Route;
 import reckon.api.RunStatus;
 import reckon.commit.Recovery;
@@ -115,7 +116,7 @@ record RepairApi(Majority majority, Peers peers, Supplier<Leadership> leadership
         while (true) {
             Optional<Run> run = majority.readFresh(view -> view.run(key));
             if (run.isEmpty() || run.get().state() == Run.State.VOID) {
-                return run.map(leader.views()::status);
+                return run.map(found -> leader.views().status(found, Caller.CLUSTER));
             }
             leader.publisher().makeVoid(majority.read(view -> receiptToVoid(run.get(), view)));
         }

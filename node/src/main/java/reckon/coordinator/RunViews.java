@@ -11,7 +11,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.api.NotLeaderException;
 import reckon.api.PipelineRequest;
+import reckon.api.Caller;
 import reckon.api.Route;
+import reckon.coordinator.query.Audience;
 import reckon.api.RunDetail;
 import reckon.api.RunStatus;
 import reckon.coordinator.admission.RunPlanner;
@@ -79,8 +81,8 @@ record RunViews(
     }
 
     /** A run is called published only once the ledger has noted that, so that no later leader takes it back. */
-    RunStatus status(Run run) {
-        return status(run, publisher.awaitNumbersOf(run));
+    RunStatus status(Run run, Caller caller) {
+        return status(run, publisher.awaitNumbersOf(run), caller);
     }
 
     /** A commit that only the ledger has could be lost with it, so its client asks again. Blocks for a moment. */
@@ -119,7 +121,8 @@ record RunViews(
         return Run.State.COMMITTED;
     }
 
-    RunStatus status(Run run, boolean isRecorded) {
+    RunStatus status(Run run, boolean isRecorded, Caller caller) {
+        boolean mayQuote = Audience.has(run, caller);
         Run.State state = shownState(run, isRecorded);
         Optional<Terms.Trial> trial = Optional.ofNullable(run.terms().trial());
         Optional<String> damage = majority.read(view -> RunChecks.knownDamageOf(run, view));
@@ -146,7 +149,7 @@ record RunViews(
                         ? 1
                         : progress.map(known -> known.view().progress()).orElse(0.0),
                 state == run.state() ? waitingFor(run, state, progress) : awaitedRecord(run),
-                isMissing ? damage.orElseGet(() -> missing(run)) : errorOf(run, state),
+                isMissing ? damage.orElseGet(() -> missing(run)) : mayQuote || state != Run.State.FAILED ? errorOf(run, state) : Audience.WITHHELD,
                 state == Run.State.PUBLISHED && run.retention() == Retention.KEPT && !isMissing
                         ? warehouse.locationOf(run.key())
                         : trial.map(Terms.Trial::output)
@@ -183,7 +186,7 @@ record RunViews(
                 Lists.join(
                         noticeOf(run.isTrial()),
                         warningsOfChecks(figures, findings),
-                        planner.warningsOf(run.key()),
+                        mayQuote ? planner.warningsOf(run.key()) : List.of(),
                         unguarded(run),
                         majority.read(view -> RunChecks.lostClaimsOf(run, view).toList())),
                 figures);

@@ -27,7 +27,9 @@ import reckon.coordinator.member.Ports;
 import reckon.coordinator.running.SchedulerHost;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Refusal;
+import reckon.ledger.ContinuedSeries;
 import reckon.ledger.Run;
+import reckon.coordinator.query.Audience;
 import reckon.plan.Lists;
 import reckon.plan.Project;
 import reckon.plan.WarehouseMark;
@@ -113,14 +115,14 @@ record StatusApi(
                                 member.id().equals(config.id())))
                         .toList(),
                 workers(leader.scheduler()),
-                listed(leader, read.runs(), underWay, recorded),
+                listed(leader, read.runs(), underWay, recorded, caller),
                 refusals.stream()
                         .skip(Math.max(0, refusals.size() - SHOWN_REFUSALS))
                         .map(refusal -> new ClusterStatus.Refusal(
                                 refusal.key(),
                                 Instant.ofEpochMilli(refusal.submittedAtMillis())
                                         .toString(),
-                                refusal.error()))
+                                Audience.errorOf(refusal, caller)))
                         .toList(),
                 leader.preparations().latest(caller),
                 leader.publisher().asFarAsRecorded(recorded.shown(read.series(), read.runs())),
@@ -139,6 +141,7 @@ record StatusApi(
      * @param warehouseId null until the ledger has a warehouse
      * @param project the caller's, or else that of the key which it has asked about
      * @param confined whether the caller sees only that project's series
+     * @param continued for such a caller, the series outside that those continue
      * @param lineage for a submission's {@code compared_with}; null, like all else, while the ledger may be behind
      */
     private record Series(
@@ -146,6 +149,7 @@ record StatusApi(
             @JsonInclude(JsonInclude.Include.NON_EMPTY) String project,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean confined,
             SortedMap<String, Long> series,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, Long> continued,
             @Nullable String lineage,
             @Nullable String outdated) {}
 
@@ -153,7 +157,7 @@ record StatusApi(
     private Series series(Leadership leader, Request request) {
         Optional<String> outdated = leader.publisher().whyOutdated();
         if (outdated.isPresent()) {
-            return new Series(null, Project.NONE, false, new TreeMap<>(), null, whyNothingIsTold(leader));
+            return new Series(null, Project.NONE, false, new TreeMap<>(), new TreeMap<>(), null, whyNothingIsTold(leader));
         }
         Caller caller = request.caller();
         return majority.read(view -> {
@@ -165,6 +169,7 @@ record StatusApi(
                     project,
                     caller.isConfined(),
                     leader.publisher().asFarAsRecorded(seenBy(caller, view.series())),
+                    caller.isConfined() ? leader.publisher().asFarAsRecorded(new ContinuedSeries(view).continuedBy(project)) : new TreeMap<>(),
                     view.lineage(project),
                     null);
         });
@@ -191,7 +196,7 @@ record StatusApi(
 
     /** One for each key. A submission that is being planned takes the place of its key's failed run. */
     private static List<RunStatus> listed(
-            Leadership leader, List<Run> runs, List<Ticket> underWay, RecordedNumbers recorded) {
+            Leadership leader, List<Run> runs, List<Ticket> underWay, RecordedNumbers recorded, Caller caller) {
         Map<String, Ticket> planning = new LinkedHashMap<>();
         underWay.forEach(ticket -> planning.putIfAbsent(ticket.submission.key(), ticket));
         List<RunStatus> listed = new ArrayList<>();
@@ -203,7 +208,7 @@ record StatusApi(
                     || again.submission.time().toEpochMilli() <= run.admittedAtMillis()) {
                 planning.remove(run.key());
                 if (i >= runs.size() - LISTED_RUNS || run.state().isUndecided()) {
-                    listed.add(leader.views().status(run, recorded.has(run)));
+                    listed.add(leader.views().status(run, recorded.has(run), caller));
                 }
             }
         }

@@ -350,11 +350,21 @@ class RolesTest {
         assertThat(ok(operator.get(query + "?wait=600")).path("error").asString())
                 .contains("Rival");
 
-        String shown =
-                new Http(leader(), tokens.get(TokenRole.READER)).get(query).body();
-        ExpectedToFail.because(
-                "every reader sees why a run has failed",
-                () -> assertThat(shown).doesNotContain("Rival"));
+        assertThat(operator.get("/v1/status").body()).contains("Rival");
+        for (TokenRole role : List.of(TokenRole.READER, TokenRole.ANALYST)) {
+            Http other = new Http(leader(), tokens.get(role));
+            assertThat(ok(other.get(query)).path("state").asString()).isEqualTo("failed");
+            for (String route : List.of(query, query + "/detail", query + "/analysis", query + "/record", "/v1/status")) {
+                assertThat(other.get(route).body()).as(route).doesNotContain("Rival");
+            }
+            assertThat(other.post(query + "/cancel", Map.of()).body()).doesNotContain("Rival");
+        }
+
+        Http analyst = new Http(leader(), tokens.get(TokenRole.ANALYST));
+        String own = ok(analyst.post("/v1/queries", Map.of("sql", "SELECT ('Own' || i)::INT FROM range(2) r(i)")))
+                .path("key")
+                .asString();
+        assertThat(ok(analyst.get("/v1/runs/" + own + "?wait=600")).path("error").asString()).contains("Own");
     }
 
     @Test

@@ -69,18 +69,35 @@ class ProjectLimitsTest {
             User tenant = tenantOf(cluster, "acme", "anna");
 
             tenant.bill("acme/monday", "FEES").expect(0);
+            assertThat(operator.call("series", "start", "beta/FEES", 2).expect(2).err())
+                    .contains("reckon series advance acme/FEES NUMBER");
+            operator.call("series", "advance", "acme/FEES", 1000).expect(0);
             operator.call("series", "start", "beta/FEES", 2).expect(0);
             assertThat(firstOf(operator.bill("beta/tuesday", "FEES"), "beta/FEES"))
                     .isEqualTo(3);
-            Reckon.Result leftBehind = tenant.bill("acme/late", "FEES");
-            ExpectedToFail.because(
-                    "series are not compared between two projects",
-                    () -> assertRefusedOrAfter(leftBehind, "acme/FEES", 4));
+            assertThat(firstOf(tenant.bill("acme/late", "FEES"), "acme/FEES")).isEqualTo(1001);
 
+            operator.bill("beta/rent", "RENT").expect(0);
+            tenant.call("series", "start", "acme/RENT", 2).expect(0);
+            tenant.bill("acme/rent", "RENT").expect(0);
+            Reckon.Result leftBehind = operator.bill("beta/late", "RENT");
+            ExpectedToFail.because(
+                    "a project's token must not learn of another project's series",
+                    () -> assertRefusedOrAfter(leftBehind, "beta/RENT", 4));
+
+            for (String verb : List.of("start", "advance")) {
+                assertThat(tenant.call("series", verb, "acme/INV", 5000).expect(2).err())
+                        .contains("reckon series separate acme/INV");
+            }
+            tenant.call("series", "separate", "acme/INV").expect(0);
             tenant.call("series", "start", "acme/INV", 5000).expect(0);
-            Reckon.Result outside = operator.bill("tuesday", "INV");
-            ExpectedToFail.because("a project's operator holds up the series outside", () -> outside.expect(0));
-            assertThat(outside.err()).contains("reckon series separate acme/INV");
+            assertThat(firstOf(operator.bill("tuesday", "INV"), "INV")).isEqualTo(3);
+
+            tenant.call("series", "start", "acme/TOLL", 5000).expect(0);
+            operator.call("series", "start", "TOLL", 0).expect(0);
+            operator.bill("toll-1", "TOLL").expect(0);
+            Reckon.Result outside = operator.bill("toll-2", "TOLL");
+            ExpectedToFail.because("a series without runs counts as the later one", () -> outside.expect(0));
 
             FileUtils.deleteDirectory(folder.resolve("warehouse/.reckon/claims").toFile());
             Reckon.Result unclaimed = tenant.bill("acme/wednesday", "FEES");
@@ -131,28 +148,26 @@ class ProjectLimitsTest {
             ExpectedToFail.because("a rebuilt ledger knows no token's name", () -> reused.expect(2));
 
             Path token = tenantOf(cluster, "acme", "bert").credentials;
-            Reckon.Result continued =
-                    new User(cluster, token, operator.home, operator.pipeline).bill("acme/tuesday", "INV");
-            ExpectedToFail.because(
-                    "a project's token is not held to the notes of the series outside",
-                    () -> assertRefusedOrAfter(continued, "acme/INV", 4));
+            User moved = new User(cluster, token, operator.home, operator.pipeline);
+            assertThat(moved.bill("acme/tuesday", "INV").expect(2).err()).contains("reckon series advance INV 4");
 
             assertThat(operator.bill("beta/tuesday", "INV").expect(2).err()).contains("project create beta");
             operator.call("series", "advance", "INV", 4).expect(0);
+            assertThat(moved.bill("acme/tuesday", "INV").expect(2).err()).contains("reckon series advance acme/INV 4");
+            operator.call("series", "advance", "acme/INV", 4).expect(0);
             Reckon.Result unnoted = new User(
                             cluster, operator.credentials, folder.resolve("new-home"), operator.pipeline)
                     .bill("beta/tuesday", "INV");
             ExpectedToFail.because("only the notes know of a lost project", () -> unnoted.expect(2));
             unnoted.expect(0);
+            operator.call("series", "advance", "acme/INV", 6).expect(0);
+            assertThat(firstOf(moved.bill("acme/tuesday", "INV"), "acme/INV")).isEqualTo(7);
 
             clerk.call("series", "advance", "DUES", 2).expect(0);
             clerk.call("series", "advance", "acme/DUES", 4).expect(0);
             assertThat(clerk.bill("dues-3", "DUES").expect(2).err()).contains("has gone on as 'acme/DUES'");
             clerk.bill("acme/dues-3", "DUES").expect(0);
-            Reckon.Result unprefixed = clerk.bill("dues-4", "DUES");
-            ExpectedToFail.because(
-                    "a move is forgotten with all runs of the series that it left",
-                    () -> assertRefusedOrAfter(unprefixed, "DUES", 6));
+            assertThat(clerk.bill("dues-4", "DUES").expect(2).err()).contains("reckon series advance DUES 6");
         }
     }
 

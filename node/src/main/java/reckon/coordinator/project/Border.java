@@ -7,6 +7,7 @@ import reckon.api.Caller;
 import reckon.api.PipelineRequest;
 import reckon.coordinator.member.Majority;
 import reckon.input.site.InputRoots;
+import reckon.ledger.ContinuedSeries;
 import reckon.plan.Lists;
 import reckon.plan.Project;
 import reckon.plan.ReckonException;
@@ -41,8 +42,8 @@ public record Border(Majority majority) {
             Project found = find(project);
             // One outside may be named beside the project's own, which may continue it.
             request.lastSeen().keySet().stream()
-                    .filter(series ->
-                            caller.isConfined() || !request.lastSeen().containsKey(Project.fullName(project, series)))
+                    .filter(series -> !request.lastSeen().containsKey(Project.fullName(project, series))
+                            || (caller.isConfined() && !isContinued(series, project)))
                     .forEach(series -> requireIn(project, series, caller));
             if (caller.isConfined()) {
                 requireInRoots(request, found, caller);
@@ -57,6 +58,10 @@ public record Border(Majority majority) {
         return majority.read(view -> view.project(name))
                 .or(() -> majority.readFresh(view -> view.project(name)))
                 .orElseThrow(() -> mistake("There is no project '" + name + "'"));
+    }
+
+    private boolean isContinued(String series, String project) {
+        return majority.read(view -> new ContinuedSeries(view).continuedBy(project)).containsKey(series);
     }
 
     private String ownerOf(String fullName) {

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reckon.api.ApiJson;
@@ -53,7 +53,7 @@ public record QueryApi(
         String warehouseAddress,
         GuestRoots guests,
         Supplier<Admission> admission,
-        Function<Run, RunStatus> status) {
+        BiFunction<Run, Caller, RunStatus> status) {
     private static final String FILE = "the query";
     private static final int KEY_DIGITS = 12;
     private static final int PIECE_BYTES = 4 << 20;
@@ -104,7 +104,7 @@ public record QueryApi(
         String ticket = RecordedAnswers.ticketOf("query", request)
                 .orElseGet(() -> Sha256.of(UUID.randomUUID().toString()));
         String key = Project.fullName(pipeline.project(), Trials.QUERY_PREFIX + ticket.substring(0, KEY_DIGITS));
-        return status.apply(ofThisTerm.admit(pipeline, Submission.ticketFor(key, ticket), caller.name()));
+        return status.apply(ofThisTerm.admit(pipeline, Submission.ticketFor(key, ticket), caller.name()), caller);
     }
 
     private static void requireNoInput(PipelineRequest pipeline) {
