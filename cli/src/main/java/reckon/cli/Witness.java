@@ -74,7 +74,10 @@ final class Witness {
         }
         for (Note note : known) {
             note.series().forEach((name, last) -> {
-                if (standing.path(standing.path("continued").has(name) ? "continued" : "series").path(name).asLong(0) < last) {
+                if (standing.path(standing.path("continued").has(name) ? "continued" : "series")
+                                .path(name)
+                                .asLong(0)
+                        < last) {
                     lost.merge(name, last, Math::max);
                 }
             });

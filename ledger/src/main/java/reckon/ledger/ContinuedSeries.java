@@ -61,7 +61,10 @@ public record ContinuedSeries(LedgerView book) {
     public boolean wouldJoinTheOutside(String series, long last) {
         String project = book.ownerOf(series);
         return last > 0
-                && outsideOf(project, series).filter(twin -> book.committedEndOf(twin).isPresent() && !continuedBy(project).containsKey(twin)).isPresent()
+                && outsideOf(project, series)
+                        .filter(twin -> book.committedEndOf(twin).isPresent()
+                                && !continuedBy(project).containsKey(twin))
+                        .isPresent()
                 && !isSeparated(series)
                 && endOf(series) < last
                 && !startOf(series).hasRuns();
@@ -103,7 +106,8 @@ public record ContinuedSeries(LedgerView book) {
     }
 
     private boolean isSeparated(String series) {
-        return book.amendments().stream().anyMatch(batch -> batch.amendments().contains(new Amendment.Separated(series)));
+        return book.amendments().stream()
+                .anyMatch(batch -> batch.amendments().contains(new Amendment.Separated(series)));
     }
 
     private List<Pair> pairsOf(String project, Set<String> series) {

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import reckon.plan.Expr.Comparison;
 import reckon.plan.Limit;
@@ -62,17 +62,25 @@ final class LateNights {
                     lateKeys.add(run.key());
                 }
                 if (place.equals(run)) {
-                    noteOvertaken(run, fronts.computeIfAbsent(night.series, _ -> new TreeMap<>(Limit::compareWith)), night.end);
+                    noteOvertaken(
+                            run,
+                            fronts.computeIfAbsent(night.series, _ -> new TreeMap<>(Limit::compareWith)),
+                            night.end);
                 }
             }
         }
         if (!runs.matching("roll-ups", LateNights::isRollUp).isEmpty()) {
             Map<String, NavigableMap<Integer, Long>> days = new HashMap<>();
-            runs.matching("first runs of a night", (_, run) -> run.profile().replaces() == null && run.profile().provenance() != null)
+            runs
+                    .matching(
+                            "first runs of a night",
+                            (_, run) -> run.profile().replaces() == null
+                                    && run.profile().provenance() != null)
                     .stream()
                     .sorted(PublishedRuns.IN_TURNS)
                     .forEach(run -> DatedKey.of(run.key())
-                            .ifPresent(key -> noteOvertaken(run, days.computeIfAbsent(key.stem(), _ -> new TreeMap<>()), key.day())));
+                            .ifPresent(key -> noteOvertaken(
+                                    run, days.computeIfAbsent(key.stem(), _ -> new TreeMap<>()), key.day())));
         }
     }
 
@@ -89,7 +97,8 @@ final class LateNights {
     private static boolean isRollUp(PublishedRuns runs, Run run) {
         Lineage lineage = new Lineage(runs);
         return Lineage.provenanceOf(run).readings().stream()
-                .anyMatch(reading -> run.profile().tables().stream().noneMatch(table -> lineage.shows(reading, run, table)));
+                .anyMatch(reading ->
+                        run.profile().tables().stream().noneMatch(table -> lineage.shows(reading, run, table)));
     }
 
     /** Whether a correction is another night than the first run of its line, as after a wrong variable. */

@@ -304,7 +304,9 @@ public final class StaleTables {
         Run run = reader.run;
         SortedMap<String, Fault> faults = new TreeMap<>();
         for (Reading reading : provenanceOf(run).readings()) {
-            Fault fault = late.missedBy(run, reading, reader.seen).map(this::lackOf).reduce(faultOf(reader, reading), Fault::and);
+            Fault fault = late.missedBy(run, reading, reader.seen)
+                    .map(this::lackOf)
+                    .reduce(faultOf(reader, reading), Fault::and);
             if (fault.since > 0) {
                 reading.tables().forEach(table -> faults.merge(table, fault, Fault::and));
             }

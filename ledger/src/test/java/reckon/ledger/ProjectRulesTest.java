@@ -266,7 +266,8 @@ class ProjectRulesTest {
         ContinuedSeries series = new ContinuedSeries(ledger.view());
 
         assertThat(series.continuedBy("a")).isEqualTo(Map.of("INV", 2L, "LOST", 0L));
-        assertThat(Stream.of("a/INV", "a/FEES", "a/DUES", "a/OWN", "b/INV").filter(name -> series.wouldJoinTheOutside(name, 50)))
+        assertThat(Stream.of("a/INV", "a/FEES", "a/DUES", "a/OWN", "b/INV")
+                        .filter(name -> series.wouldJoinTheOutside(name, 50)))
                 .containsExactly("a/FEES", "b/INV");
         assertThat(series.leftBehindBy("b/INV", 7)).hasValue("a/INV");
         assertThat(series.leftBehindBy("b/INV", 8)).isEmpty();

@@ -11,8 +11,8 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.Json;
 import reckon.plan.Lists;
 import reckon.plan.Provenance;
@@ -76,7 +76,9 @@ class StaleTablesTest {
             for (String key : advised("all-" + round)) {
                 ledger.publish(
                         key + "b",
-                        key.startsWith("sum") ? profile(key, Waivers.NONE, "sum", BALANCES) : profile(key, Waivers.NONE, "balance", sums));
+                        key.startsWith("sum")
+                                ? profile(key, Waivers.NONE, "sum", BALANCES)
+                                : profile(key, Waivers.NONE, "balance", sums));
             }
         }
         assertThat(staleKeys()).isEmpty();
@@ -178,7 +180,9 @@ class StaleTablesTest {
             for (int step = 0; step < 16; step++) {
                 String replaced =
                         step > 2 && random.nextInt(3) == 0 ? standing.get(random.nextInt(standing.size())) : null;
-                String key = replaced == null ? "p" + random.nextInt(4) + (hasLateNights ? "-2027011" + random.nextInt(10) : "") + "-" + step : replaced + "b";
+                String key = replaced == null
+                        ? "p" + random.nextInt(4) + (hasLateNights ? "-2027011" + random.nextInt(10) : "") + "-" + step
+                        : replaced + "b";
                 for (int repairs = 0; ; repairs++) {
                     assertThat(repairs).as("seed %d", seed).isLessThan(40);
                     Run run = ledger.admit(key, reading(replaced, paths.get(key.charAt(1) - '0')));

@@ -28,8 +28,8 @@ import reckon.coordinator.checks.RunChecks;
 import reckon.coordinator.member.Majority;
 import reckon.coordinator.member.RecordedAnswers;
 import reckon.coordinator.project.Border;
-import reckon.coordinator.project.SeriesStarts;
 import reckon.coordinator.project.GuestRoots;
+import reckon.coordinator.project.SeriesStarts;
 import reckon.coordinator.query.Audience;
 import reckon.ledger.Announcement;
 import reckon.ledger.Command;
@@ -148,7 +148,8 @@ record CoordinatorApi(
                 Route.slowGet("/v1/runs/*/output", request -> output(request.argument(), request.caller())),
                 Route.postAnew("/v1/runs/*/cancel", request -> cancel(leadership.get(), request))
                         .openTo(TokenRole.ANALYST),
-                Route.slowGet("/v1/runs/*/record", request -> record(leadership.get(), request.argument(), request.caller())),
+                Route.slowGet(
+                        "/v1/runs/*/record", request -> record(leadership.get(), request.argument(), request.caller())),
                 answers.once(Route.post("/v1/runs/*/retire", request -> retire(leadership.get(), request))),
                 answers.once(Route.post(
                         "/v1/series/*",
@@ -199,12 +200,14 @@ record CoordinatorApi(
         }
         try {
             return leader.views()
-                    .status(leader.admission()
-                            .admit(
-                                    pipeline,
-                                    submissionIdOf(request),
-                                    caller.name(),
-                                    request.query().get("compared_with")), caller);
+                    .status(
+                            leader.admission()
+                                    .admit(
+                                            pipeline,
+                                            submissionIdOf(request),
+                                            caller.name(),
+                                            request.query().get("compared_with")),
+                            caller);
         } catch (QueueFullException e) {
             announce(request);
             throw e;

@@ -9,11 +9,10 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reckon.api.Caller;
 import reckon.api.NotLeaderException;
 import reckon.api.PipelineRequest;
-import reckon.api.Caller;
 import reckon.api.Route;
-import reckon.coordinator.query.Audience;
 import reckon.api.RunDetail;
 import reckon.api.RunStatus;
 import reckon.coordinator.admission.RunPlanner;
@@ -23,6 +22,7 @@ import reckon.coordinator.checks.RunChecks;
 import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.commit.Retiring;
 import reckon.coordinator.member.Majority;
+import reckon.coordinator.query.Audience;
 import reckon.coordinator.running.RunRecord;
 import reckon.coordinator.running.SchedulerHost;
 import reckon.coordinator.running.Timeline;
@@ -149,7 +149,9 @@ record RunViews(
                         ? 1
                         : progress.map(known -> known.view().progress()).orElse(0.0),
                 state == run.state() ? waitingFor(run, state, progress) : awaitedRecord(run),
-                isMissing ? damage.orElseGet(() -> missing(run)) : mayQuote || state != Run.State.FAILED ? errorOf(run, state) : Audience.WITHHELD,
+                isMissing
+                        ? damage.orElseGet(() -> missing(run))
+                        : mayQuote || state != Run.State.FAILED ? errorOf(run, state) : Audience.WITHHELD,
                 state == Run.State.PUBLISHED && run.retention() == Retention.KEPT && !isMissing
                         ? warehouse.locationOf(run.key())
                         : trial.map(Terms.Trial::output)

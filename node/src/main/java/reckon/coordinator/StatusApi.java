@@ -24,12 +24,12 @@ import reckon.coordinator.admission.Ticket;
 import reckon.coordinator.commit.Publisher;
 import reckon.coordinator.member.Majority;
 import reckon.coordinator.member.Ports;
+import reckon.coordinator.query.Audience;
 import reckon.coordinator.running.SchedulerHost;
+import reckon.ledger.ContinuedSeries;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Refusal;
-import reckon.ledger.ContinuedSeries;
 import reckon.ledger.Run;
-import reckon.coordinator.query.Audience;
 import reckon.plan.Lists;
 import reckon.plan.Project;
 import reckon.plan.WarehouseMark;
@@ -157,7 +157,8 @@ record StatusApi(
     private Series series(Leadership leader, Request request) {
         Optional<String> outdated = leader.publisher().whyOutdated();
         if (outdated.isPresent()) {
-            return new Series(null, Project.NONE, false, new TreeMap<>(), new TreeMap<>(), null, whyNothingIsTold(leader));
+            return new Series(
+                    null, Project.NONE, false, new TreeMap<>(), new TreeMap<>(), null, whyNothingIsTold(leader));
         }
         Caller caller = request.caller();
         return majority.read(view -> {
@@ -169,7 +170,9 @@ record StatusApi(
                     project,
                     caller.isConfined(),
                     leader.publisher().asFarAsRecorded(seenBy(caller, view.series())),
-                    caller.isConfined() ? leader.publisher().asFarAsRecorded(new ContinuedSeries(view).continuedBy(project)) : new TreeMap<>(),
+                    caller.isConfined()
+                            ? leader.publisher().asFarAsRecorded(new ContinuedSeries(view).continuedBy(project))
+                            : new TreeMap<>(),
                     view.lineage(project),
                     null);
         });

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.acceptance.faults.LiveFiles;
-import reckon.acceptance.known.ExpectedToFail;
 import reckon.api.Tokens;
 import reckon.local.LocalCluster;
 import reckon.plan.TokenRole;
@@ -354,7 +353,8 @@ class RolesTest {
         for (TokenRole role : List.of(TokenRole.READER, TokenRole.ANALYST)) {
             Http other = new Http(leader(), tokens.get(role));
             assertThat(ok(other.get(query)).path("state").asString()).isEqualTo("failed");
-            for (String route : List.of(query, query + "/detail", query + "/analysis", query + "/record", "/v1/status")) {
+            for (String route :
+                    List.of(query, query + "/detail", query + "/analysis", query + "/record", "/v1/status")) {
                 assertThat(other.get(route).body()).as(route).doesNotContain("Rival");
             }
             assertThat(other.post(query + "/cancel", Map.of()).body()).doesNotContain("Rival");
@@ -364,7 +364,10 @@ class RolesTest {
         String own = ok(analyst.post("/v1/queries", Map.of("sql", "SELECT ('Own' || i)::INT FROM range(2) r(i)")))
                 .path("key")
                 .asString();
-        assertThat(ok(analyst.get("/v1/runs/" + own + "?wait=600")).path("error").asString()).contains("Own");
+        assertThat(ok(analyst.get("/v1/runs/" + own + "?wait=600"))
+                        .path("error")
+                        .asString())
+                .contains("Own");
     }
 
     @Test

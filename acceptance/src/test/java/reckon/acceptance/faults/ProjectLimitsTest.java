@@ -69,7 +69,9 @@ class ProjectLimitsTest {
             User tenant = tenantOf(cluster, "acme", "anna");
 
             tenant.bill("acme/monday", "FEES").expect(0);
-            assertThat(operator.call("series", "start", "beta/FEES", 2).expect(2).err())
+            assertThat(operator.call("series", "start", "beta/FEES", 2)
+                            .expect(2)
+                            .err())
                     .contains("reckon series advance acme/FEES NUMBER");
             operator.call("series", "advance", "acme/FEES", 1000).expect(0);
             operator.call("series", "start", "beta/FEES", 2).expect(0);
@@ -86,7 +88,9 @@ class ProjectLimitsTest {
                     () -> assertRefusedOrAfter(leftBehind, "beta/RENT", 4));
 
             for (String verb : List.of("start", "advance")) {
-                assertThat(tenant.call("series", verb, "acme/INV", 5000).expect(2).err())
+                assertThat(tenant.call("series", verb, "acme/INV", 5000)
+                                .expect(2)
+                                .err())
                         .contains("reckon series separate acme/INV");
             }
             tenant.call("series", "separate", "acme/INV").expect(0);

@@ -11,9 +11,9 @@ import reckon.ledger.Command;
 import reckon.ledger.LedgerState;
 import reckon.ledger.Reply;
 import reckon.ledger.Run;
-import reckon.plan.published.Receipt;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.IndexUse;
+import reckon.plan.published.Receipt;
 import reckon.plan.published.RunProfile;
 
 /** Corrections across an upgrade or a retirement. */
@@ -38,7 +38,10 @@ class CorrectionLimitsTest {
         LedgerState rebuilt = new LedgerState();
         rebuilt.apply(1, 1, new Command.Identify("other"));
         rebuilt.apply(2, 1, new Command.CatchUp(receipts));
-        List<String> stale = rebuilt.view().published().stale().of(rebuilt.view().run("month").orElseThrow());
+        List<String> stale = rebuilt.view()
+                .published()
+                .stale()
+                .of(rebuilt.view().run("month").orElseThrow());
         ExpectedToFail.because(
                 "its manifest looks like those of the old corrections that operators have followed up by hand",
                 () -> assertThat(stale).containsExactly("total"));

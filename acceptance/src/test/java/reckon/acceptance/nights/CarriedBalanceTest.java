@@ -120,7 +120,8 @@ class CarriedBalanceTest {
         office.publish("sum", ROLL_UP);
 
         List<String> stale = madeStale(office.publish("night-2", night, "variables", variables(2, 100)));
-        ExpectedToFail.because("these keys have no days either", () -> assertThat(stale).contains(key("sum")));
+        ExpectedToFail.because(
+                "these keys have no days either", () -> assertThat(stale).contains(key("sum")));
         ExpectedToFail.because(
                 "only a comparison of a column with a constant gives the nights an order",
                 () -> assertThat(stale).contains(key("night-3")));

@@ -73,7 +73,9 @@ record Rules(Set<Claim> indexes, List<Run> runs) {
         Set<Reason> reasons = new HashSet<>();
         againstItsSeries(bill, others).ifPresent(reasons::add);
         if (!bill.is(Bill.Trait.AGAIN)
-                && find(bill.replaces()).filter(old -> retired.contains(old.bill.key()) && !old.billed.isEmpty()).isPresent()) {
+                && find(bill.replaces())
+                        .filter(old -> retired.contains(old.bill.key()) && !old.billed.isEmpty())
+                        .isPresent()) {
             reasons.add(Reason.NOT_CREDITABLE);
         }
         if (bill.replaces() != null && others.size() == standing().size()) {

@@ -61,7 +61,8 @@ public record Border(Majority majority) {
     }
 
     private boolean isContinued(String series, String project) {
-        return majority.read(view -> new ContinuedSeries(view).continuedBy(project)).containsKey(series);
+        return majority.read(view -> new ContinuedSeries(view).continuedBy(project))
+                .containsKey(series);
     }
 
     private String ownerOf(String fullName) {

@@ -54,7 +54,8 @@ public record ProjectApi(Majority majority, String warehouseAddress, Supplier<Pu
     private Map<String, String> separate(String series) {
         publisher.get().requireInStep();
         // A project's may have to be called separate before it can be started.
-        if (majority.readFresh(view -> view.committedEndOf(series).isEmpty() && view.ownerOf(series).isEmpty())) {
+        if (majority.readFresh(view ->
+                view.committedEndOf(series).isEmpty() && view.ownerOf(series).isEmpty())) {
             throw new ReckonException(ReckonException.Kind.USAGE, "There is no series '" + series + "'");
         }
         publisher.get().amend(List.of(new Amendment.Separated(series)));

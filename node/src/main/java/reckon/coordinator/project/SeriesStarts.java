@@ -15,8 +15,7 @@ public record SeriesStarts(Majority majority) {
                 && majority.readFresh(view -> new ContinuedSeries(view).wouldJoinTheOutside(series, last))) {
             throw caller.refusal("""
                     '%s' would continue the series of that name outside. If it is meant to, an operator without a project \
-                    repeats this command. If the two are separate, say so first with `reckon series separate %s`."""
-                    .formatted(series, AdoptAdvice.words(List.of(series))));
+                    repeats this command. If the two are separate, say so first with `reckon series separate %s`.""".formatted(series, AdoptAdvice.words(List.of(series))));
         }
     }
 

@@ -17,13 +17,16 @@ public final class Audience {
     private Audience() {}
 
     public static boolean has(Run run, Caller caller) {
-        return !isQuery(run) || caller.name().equals(run.terms().submitter()) || caller.role().includes(TokenRole.OPERATOR);
+        return !isQuery(run)
+                || caller.name().equals(run.terms().submitter())
+                || caller.role().includes(TokenRole.OPERATOR);
     }
 
     /** A refusal does not know its asker, who has had it as an answer. */
     public static String errorOf(Refusal refusal, Caller caller) {
         String key = refusal.key();
-        return key.startsWith(Trials.QUERY_PREFIX, key.indexOf('/') + 1) && !caller.role().includes(TokenRole.OPERATOR)
+        return key.startsWith(Trials.QUERY_PREFIX, key.indexOf('/') + 1)
+                        && !caller.role().includes(TokenRole.OPERATOR)
                 ? WITHHELD
                 : refusal.error();
     }
