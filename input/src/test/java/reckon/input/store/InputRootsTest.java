@@ -83,6 +83,8 @@ class InputRootsTest {
 
         InputRoots all = InputRoots.anywhere().withoutStagingOf("s3://billing/warehouse");
         assertReads(all, "s3://billing", "in/a.csv");
+        assertReads(all, "s3://billing/in", "a..b.csv");
+        assertRefuses(CLOSED, all, "s3://billing/in", "a.csv", "../warehouse.data/a.csv");
         assertRefuses(CLOSED, all, "s3://billing", "warehouse.data/run/a.parquet");
         assertRefuses(CLOSED, all, "s3://billing//warehouse.data");
     }

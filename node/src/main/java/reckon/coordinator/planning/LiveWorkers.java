@@ -84,32 +84,20 @@ final class LiveWorkers {
         return forAll(workers -> workers);
     }
 
-    /** The plan for {@link #all}. While it waits, it plans for those that are there, since most often no other comes. */
+    /** The plan for {@link #all}. It may make several. */
     <T> T forAll(Function<List<WorkerInfo>, T> plan) {
         while (true) {
             await(() -> !look().isEmpty() && scheduler.hasSettled());
             long giveUp = System.nanoTime() + WAIT_FOR_REST.toNanos();
             BooleanSupplier isOver = () -> haveStoppedArriving() || System.nanoTime() - giveUp > 0;
-            while (!isOver.getAsBoolean()) {
-                List<WorkerInfo> some = look();
-                Optional<T> early = planEarly(some, plan);
-                await(() -> isOver.getAsBoolean() || !look().equals(some));
-                if (early.isPresent() && isOver.getAsBoolean() && look().equals(some)) {
-                    return early.get();
-                }
+            Optional<T> early = new EarlyPlan<>(this::look, isOver, this::await).of(plan);
+            if (early.isPresent()) {
+                return early.get();
             }
             List<WorkerInfo> alive = look();
             if (!alive.isEmpty()) {
                 return plan.apply(alive);
             }
-        }
-    }
-
-    private static <T> Optional<T> planEarly(List<WorkerInfo> some, Function<List<WorkerInfo>, T> plan) {
-        try {
-            return Optional.of(some).filter(any -> !any.isEmpty()).map(plan);
-        } catch (ReckonException moreWorkersMayMendIt) {
-            return Optional.empty();
         }
     }
 
