@@ -2,7 +2,6 @@ package reckon.input.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -32,7 +31,8 @@ class CopyNamesTest {
                     .forEach(longer -> expected.add(String.join("-", shorter) + " " + String.join("-", longer)));
         }
 
-        List<PinnedFile> files = Lists.map(names, name -> new PinnedFile(String.join("-", name), 1, "", 1, 1, List.of()));
+        List<PinnedFile> files =
+                Lists.map(names, name -> new PinnedFile(String.join("-", name), 1, "", 1, 1, List.of()));
         assertThat(new HashSet<>(Lists.map(
                         CopyNames.among(files, PinnedFile::path, List::of),
                         pair -> pair.original().path() + " " + pair.copy().path())))

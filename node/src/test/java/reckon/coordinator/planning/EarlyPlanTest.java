@@ -15,7 +15,10 @@ class EarlyPlanTest {
     /** @param moments the workers at each, by letter. The wait is over at the last. */
     private Optional<String> planDuring(String... moments) {
         return new EarlyPlan<>(
-                        () -> moments[moment].chars().mapToObj(Character::toString).toList(),
+                        () -> moments[moment]
+                                .chars()
+                                .mapToObj(Character::toString)
+                                .toList(),
                         () -> moment == moments.length - 1,
                         condition -> {
                             while (!condition.getAsBoolean()) {
