@@ -35,6 +35,7 @@ import reckon.coordinator.planning.ClusterPlanning;
 import reckon.coordinator.project.GuestRoots;
 import reckon.coordinator.project.ProjectApi;
 import reckon.coordinator.query.QueryApi;
+import reckon.coordinator.rehearsal.MadeUpClose;
 import reckon.coordinator.rehearsal.Rehearsal;
 import reckon.gate.GateMessage;
 import reckon.input.Scratch;
@@ -65,6 +66,9 @@ public final class CoordinatorNode implements AutoCloseable {
     private static final Duration LONGEST_WARM_UP = Duration.ofSeconds(20);
 
     private static final int LARGE_CLUSTER_WORKERS = 32;
+
+    /** With workers on so many, the coordinators have cores of their own, and nights have many files. */
+    private static final int REAL_CLUSTER_HOSTS = 8;
 
     private final Changes changes = new Changes();
     /** The ledger may call back before its start has returned. */
@@ -238,9 +242,17 @@ public final class CoordinatorNode implements AutoCloseable {
     private final class FromWorkers implements Receiver {
 
         private final Set<String> firstWorkers = new HashSet<>();
+        private final Set<String> firstHosts = new HashSet<>();
 
         /** Workers probe every coordinator, so those that may lead later rehearse too. The first election goes before. */
         private synchronized void noteWorker(String address) {
+            if (firstHosts.size() < REAL_CLUSTER_HOSTS
+                    && firstHosts.add(address.substring(0, address.lastIndexOf(':') + 1))
+                    && firstHosts.size() == REAL_CLUSTER_HOSTS) {
+                var _ = startRehearsal(
+                        started.join().scratch().resolve("close-rehearsal"),
+                        folder -> MadeUpClose.rehearse(folder, this::hasWork));
+            }
             if (firstWorkers.size() < LARGE_CLUSTER_WORKERS
                     && (leadership.isPresent() || started.join().majority().otherLeader() != null)
                     && firstWorkers.add(address)

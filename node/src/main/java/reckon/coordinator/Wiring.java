@@ -25,12 +25,9 @@ import reckon.coordinator.planning.ClusterPlanning;
 import reckon.coordinator.planning.RequestPlanner;
 import reckon.coordinator.prepare.Preparations;
 import reckon.coordinator.records.InputVersions;
-import reckon.coordinator.rehearsal.CloseRehearsal;
 import reckon.coordinator.running.KnownMachines;
 import reckon.coordinator.running.SchedulerHost;
-import reckon.ledger.LedgerView;
 import reckon.net.Seal;
-import reckon.plan.Lists;
 import reckon.schedule.WorkerView;
 import reckon.warehouse.Warehouse;
 import reckon.work.Keeping;
@@ -99,15 +96,6 @@ record Wiring(
                         () -> !admission.underWay().isEmpty(),
                         () -> scheduler.workers().stream().anyMatch(WorkerView::alive))
                 .start();
-        Threads.keepUp(
-                "rehearsal",
-                new CloseRehearsal(
-                        scratch.resolve("close-rehearsal"),
-                        () -> Lists.map(
-                                scheduler.workers(), view -> view.worker().address()),
-                        () -> !admission.underWay().isEmpty()
-                                || !majority.read(LedgerView::undecided).isEmpty(),
-                        publisher::isClosed));
         return new Leadership(
                 publisher,
                 scheduler,

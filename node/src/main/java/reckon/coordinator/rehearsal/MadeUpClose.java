@@ -40,9 +40,9 @@ import reckon.work.Shelf;
 
 /**
  * Admits a prepared night of many files in a bucket, all made up, so that the loops over files are compiled before a real close
- * needs them. Nothing leaves the process. See journal/serial-parts.md.
+ * or take-over needs them. Nothing leaves the process. See journal/serial-parts.md.
  */
-final class MadeUpClose {
+public final class MadeUpClose {
     private static final String INPUT = "s3://made-up/night";
     private static final int FILES = 20_000;
     private static final int ROUNDS = 6;
@@ -65,7 +65,7 @@ final class MadeUpClose {
     }
 
     /** @param busy whether there is real work. No round begins meanwhile. */
-    static void rehearse(Path folder, BooleanSupplier busy) throws IOException {
+    public static void rehearse(Path folder, BooleanSupplier busy) throws IOException {
         awaitLull(busy);
         rehearse(folder, FILES, ROUNDS, _ -> awaitLull(busy));
     }
