@@ -11,7 +11,7 @@ import reckon.protocol.Message;
 import reckon.protocol.Order;
 import reckon.schedule.AttemptView;
 
-/** One of six workers is twice as slow as the others, which is not enough to keep it from stealing. */
+/** One of six workers is twice as slow as the others. */
 class SlowMachineAfterALossTest {
     private static final int WORKERS = 6;
 

@@ -13,6 +13,7 @@ import reckon.schedule.policy.Estimate.Phase;
  */
 public record Speculation(int workers, boolean crowded, long stallMillis) {
     private static final long LEAST_GAIN_MILLIS = 100;
+    private static final double DOUBT_OF_A_PLAN = 2.5;
 
     /** Where a copy takes from other attempts, in a crowd or at the store, there is one for so many workers. */
     private static final int WORKERS_A_COPY = 6;
@@ -60,7 +61,7 @@ public record Speculation(int workers, boolean crowded, long stallMillis) {
             return false;
         }
         // A planned time may be far off, so it shows only that a worker which is known to be slow would lose.
-        double doubt = attempt.task().stage().isMeasured() ? 1 : Speed.SLOW;
+        double doubt = attempt.task().stage().isMeasured() ? 1 : DOUBT_OF_A_PLAN;
         // A stall passes, and is as likely to hit the copy.
         double crowdMillis = crowded ? 2 * stallMillis + attempt.task().awayMillis(1) : 0;
         return attempt.endMillis() > attempt.copyEndMillis(doubt * idleSlowness) + crowdMillis + LEAST_GAIN_MILLIS;

@@ -3,7 +3,7 @@ package reckon.schedule.policy;
 /** One worker's task times over those of other workers, as a moving average across stages and runs. */
 public final class Speed {
     /** A worker that is slower than this runs only what is its own. */
-    static final double SLOW = 2.5;
+    private static final double SLOW = 1.8;
 
     /** One that is slower than this is spared what other workers leave behind. */
     private static final double BEHIND = 1.5;
