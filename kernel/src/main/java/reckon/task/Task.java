@@ -135,6 +135,7 @@ final class Task implements AutoCloseable {
         ShelfHints hints = read.hints();
         if (hints != null
                 && attempt.run().refers()
+                && attempt.ports().reuses()
                 && splits.stream()
                         .anyMatch(split -> !hints.regroupedOf(split.file()).isEmpty())) {
             referred = Slicing.ofEvenRuns(attempt.plan(), attempt.stage())

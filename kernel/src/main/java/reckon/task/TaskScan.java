@@ -54,7 +54,7 @@ final class TaskScan implements BatchStream {
         source = attempt.plan().sources().get(scan.source());
         List<Split> splits = task.splitsToScan(scan.source());
         rows = Optional.of(source)
-                .filter(_ -> source.hints() != null)
+                .filter(_ -> source.hints() != null && attempt.ports().reuses())
                 .flatMap(_ -> StableUse.of(source, scan.columns(), filters, layout))
                 .map(use -> reusing(use, splits))
                 .orElseGet(() -> open(splits, layout, filters));

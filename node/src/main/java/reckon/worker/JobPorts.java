@@ -92,6 +92,11 @@ record JobPorts(Job job, PageStore store, Turn turn, Map<Integer, String> groups
     }
 
     @Override
+    public boolean reuses() {
+        return job.reuses();
+    }
+
+    @Override
     public boolean isEarly() {
         return turn.isAwaited();
     }

@@ -39,6 +39,11 @@ public interface TaskPorts {
     /** It has written so many bytes to disk for lack of memory, or if negative, deleted them. Any thread may call. */
     default void spilled(long bytes) {}
 
+    /** False if its scan is neither to read stored rows nor to store any. */
+    default boolean reuses() {
+        return true;
+    }
+
     /** Whether the attempt runs in the worker's lane, beside the slots. */
     default boolean passes() {
         return false;

@@ -102,6 +102,11 @@ public final class Job {
         return assign.mayPass();
     }
 
+    /** See {@link Order.Assign#reuses}. */
+    public boolean reuses() {
+        return assign.reuses();
+    }
+
     /** Whether it executes in the worker's lane, beside the slots and with little memory. */
     public boolean passes() {
         return passes;

@@ -79,6 +79,7 @@ public sealed interface Order {
      * @param restore where the task's blocks are stored, if the attempt is to fetch them. It then has no inputs.
      * @param mayPass its run is small, so it takes the worker's lane if other runs have the slots
      * @param fetches it reads a bucket, and may ask for its bytes while it waits for a slot. It then never passes.
+     * @param reuses false if its scan is neither to read stored rows nor to store any
      */
     record Assign(
             String run,
@@ -91,7 +92,8 @@ public sealed interface Order {
             @Nullable List<FileRead> voucher,
             @Nullable Restore restore,
             boolean mayPass,
-            boolean fetches)
+            boolean fetches,
+            boolean reuses)
             implements InRun {
         public Assign(
                 String run,
@@ -102,7 +104,7 @@ public sealed interface Order {
                 boolean push,
                 List<Input> inputs,
                 @Nullable List<FileRead> voucher) {
-            this(run, attempt, stage, task, priority, push, inputs, voucher, null, false, false);
+            this(run, attempt, stage, task, priority, push, inputs, voucher, null, false, false, true);
         }
     }
 

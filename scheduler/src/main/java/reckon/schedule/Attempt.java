@@ -18,6 +18,9 @@ final class Attempt {
     /** The task had finished before. */
     final boolean redo;
 
+    /** As its task did then. */
+    final boolean reuses;
+
     State state = State.WAITING;
     long startedMillis = -1;
     /** When it left its slot to store its files. */
@@ -55,6 +58,7 @@ final class Attempt {
         this.task = task;
         this.member = member;
         this.assignedMillis = now;
+        this.reuses = task.reuses;
         this.redo = task.result != null;
     }
 

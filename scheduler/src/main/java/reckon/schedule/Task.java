@@ -106,6 +106,9 @@ final class Task {
     /** It is not restored again from what a look at the store finds. */
     boolean restoreFailed;
 
+    /** False once it is to read its files, whatever rows are stored. */
+    boolean reuses = true;
+
     Task(StageState stage, int index, @Nullable List<String> machines) {
         this.stage = stage;
         this.index = index;

@@ -23,7 +23,7 @@ import reckon.task.MemorySplit;
 
 /** A run's plan knows nothing of the rows that the run itself has stored. */
 class SecondAttemptTest {
-    private record Nowhere() implements TaskPorts {
+    private record Nowhere(boolean reuses) implements TaskPorts {
         @Override
         public Iterator<byte[]> receive(int edge) {
             return Collections.emptyIterator();
@@ -63,7 +63,7 @@ class SecondAttemptTest {
             List<TaskReport> attempts = Lists.map(
                     List.of("first", "second"),
                     attempt ->
-                            kernel.run(plan, run, 0, 0, attempt, new Nowhere()).store());
+                            kernel.run(plan, run, 0, 0, attempt, new Nowhere(true)).store());
 
             Scanned first = attempts.getFirst().scans().getFirst();
             Scanned second = attempts.getLast().scans().getFirst();
@@ -72,6 +72,12 @@ class SecondAttemptTest {
             assertThat(second.fetchedBytes()).isLessThan(first.fetchedBytes() / 10);
             assertThat(Lists.map(attempts.getLast().sent(), TaskReport.Sent::digest))
                     .isNotEmpty()
+                    .isEqualTo(Lists.map(attempts.getFirst().sent(), TaskReport.Sent::digest));
+
+            TaskReport without =
+                    kernel.run(plan, run, 0, 0, "third", new Nowhere(false)).store();
+            assertThat(without.scans().getFirst().reusedFiles()).isEmpty();
+            assertThat(Lists.map(without.sent(), TaskReport.Sent::digest))
                     .isEqualTo(Lists.map(attempts.getFirst().sent(), TaskReport.Sent::digest));
         }
     }
