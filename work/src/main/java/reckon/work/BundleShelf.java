@@ -103,9 +103,10 @@ record BundleShelf(ShelfObjects objects, Scope scope, Consumer<Exception> troubl
     }
 
     @Override
-    public void store(Name group, List<Foreseen> entries, Path scratch) {
+    public void store(Name group, List<Foreseen> entries, List<String> originals, Path scratch) {
+        long millis = idsOf(originals).stream().mapToLong(id -> id.millis() - 1).min().orElseGet(BundleId::now);
         long bytes = entries.stream().mapToLong(Foreseen::bytes).sum();
-        BundleId id = BundleId.next(Mark.NONE, BundleId.now(), bytes, entries.size());
+        BundleId id = BundleId.next(Mark.NONE, millis, bytes, entries.size());
         try {
             objects.write(group + "/" + id, ForeseenBytes.of(entries), scratch);
         } catch (IOException e) {

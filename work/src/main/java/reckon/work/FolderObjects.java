@@ -16,11 +16,6 @@ import org.apache.commons.io.function.IOConsumer;
 
 /** A shelf in a shared folder. Nothing is synced, since what a loss of power damages is a miss. */
 record FolderObjects(Path root) implements ShelfObjects {
-    /** The disk is the warehouse's, and a run must never lack the room to publish because of a shortcut. */
-    private static final int DISK_PER_RESERVE = 10;
-
-    private static final long MOST_RESERVE_BYTES = 50L << 30;
-
     @Override
     public List<String> list(String group, String start) {
         return (group.isEmpty() ? namesIn(root) : Stream.of(group))
@@ -62,7 +57,7 @@ record FolderObjects(Path root) implements ShelfObjects {
         Path group = Objects.requireNonNull(target.getParent());
         File disk = Objects.requireNonNull(root.getParent()).toFile();
         // A mount point whose disk has gone lacks the parent too, and gets nothing.
-        if (disk.getUsableSpace() - bytes < Math.min(disk.getTotalSpace() / DISK_PER_RESERVE, MOST_RESERVE_BYTES)) {
+        if (disk.getUsableSpace() - bytes < SharedDisk.reserveOf(disk)) {
             throw new IOException("its disk is nearly full");
         }
         Files.createDirectories(group);

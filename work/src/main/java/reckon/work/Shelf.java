@@ -105,8 +105,12 @@ public interface Shelf {
     /** An entry whose bytes are made only when it is their turn. */
     record Foreseen(Name name, int bytes, long count, Supplier<byte[]> content) {}
 
-    /** Stores one bundle, which need not lie on the local disk first. Fails by a {@link reckon.plan.ReckonException}. */
-    default void store(Name group, List<Foreseen> entries, Path scratch) {
+    /**
+     * Stores one bundle, which need not lie on the local disk first. Fails by a {@link reckon.plan.ReckonException}.
+     *
+     * @param originals the bundles of which it is a second copy. It counts as just older, and so is deleted before them.
+     */
+    default void store(Name group, List<Foreseen> entries, List<String> originals, Path scratch) {
         try (Bundle bundle = create(group, scratch)) {
             entries.forEach(entry -> bundle.add(entry.name(), entry.content().get(), entry.count()));
             var _ = bundle.finish();

@@ -172,6 +172,16 @@ class ShelfTest {
         assertThat(memory.objects()).isEmpty();
     }
 
+    @Test
+    void aCopyGoesBeforeItsOriginal() {
+        String original = store(shelf, 0, 1, 1000).getFirst().bundle();
+        shelf.store(GROUP, List.of(new Shelf.Foreseen(name(1), 1000, 0, () -> bytes(1, 1000))), List.of(original), folder);
+
+        shelf.expire(Instant.EPOCH, 1500);
+
+        assertThat(shelf.index(GROUP)).containsOnlyKeys(name(0));
+    }
+
     private List<Entry> store(Shelf target, int first, int end, int length) {
         try (Bundle bundle = target.create(GROUP, folder)) {
             IntStream.range(first, end).forEach(i -> bundle.add(name(i), bytes(i, length), i));

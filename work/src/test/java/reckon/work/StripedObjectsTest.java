@@ -69,7 +69,7 @@ class StripedObjectsTest {
             }));
         }
 
-        shelf.store(group, foreseen, scratch);
+        shelf.store(group, foreseen, List.of(), scratch);
 
         assertThat(objectsSoFar.getLast()).isPositive();
         assertThat(scratch).isEmptyDirectory();

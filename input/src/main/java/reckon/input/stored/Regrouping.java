@@ -197,7 +197,7 @@ public final class Regrouping {
             entries.add(new Shelf.Foreseen(
                     head.stored().name(), head.member().length, head.stored().count(), head::member));
         }
-        shelf.store(Slicing.groupOf(shelf, names), entries, scratch);
+        shelf.store(Slicing.groupOf(shelf, names), entries, lot.bundles(), scratch);
         return true;
     }
 }
