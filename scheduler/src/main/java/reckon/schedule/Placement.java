@@ -298,7 +298,8 @@ final class Placement {
                         task.readsLateCopyOn(member) ? task.voucher : null,
                         task.stored,
                         run.smallness.holds(),
-                        task.stage.fetches && !run.smallness.holds() && !attempt.restores && task.machines == null));
+                        task.stage.fetches && !run.smallness.holds() && !attempt.restores && task.machines == null,
+ attempt.reuses));
     }
 
     private String lastNote(Task task) {

@@ -44,6 +44,7 @@ final class RunDriver {
     private final Lookout lookout;
     private final Adoption adoption;
     private final Restores restores;
+    private final Fallbacks fallbacks;
     private final Checkpoints checkpoints;
     private final Standstill standstill;
     private long unhinderedMillis;
@@ -77,6 +78,7 @@ final class RunDriver {
         lateCopies = new LateCopies(run, placement, lineage);
 
         adoption = new Adoption(run, lineage, results);
+        fallbacks = new Fallbacks(run, lineage, progress);
         restores = new Restores(run, lineage, placement);
         checkpoints = new Checkpoints(run, lookout.work());
         begin = new Order.Begin(
@@ -269,15 +271,12 @@ final class RunDriver {
                 failure.kind() == Kind.UNREADABLE || failure.kind() == Kind.DATA || failure.kind() == Kind.FINDINGS;
         if (attempt.restores) {
             restores.failed(attempt, failure);
-        } else if (failure.kind() == Kind.STORED_WORK_GONE && attempt.task.failures > 0) {
-            // A first failure may be its machine's.
-            progress.startAgainWithoutStoredWork(failure.cause());
         } else if (attempt.passes && failure.kind() == Kind.MEMORY) {
             run.smallness.outgrown();
             withdraw(List.of(attempt), "needs the memory of a slot");
         } else if (mayBeOfTheCopy && attempt.task.readsLateCopyOn(attempt.member)) {
             lateCopies.refuted(attempt, failure.cause());
-        } else {
+        } else if (!fallbacks.take(attempt, failure)) {
             recovery.failed(attempt, failure);
         }
     }

@@ -9,6 +9,7 @@ import reckon.commit.Finished;
 import reckon.commit.Request;
 import reckon.ledger.Execution;
 import reckon.ledger.Run;
+import reckon.plan.Project;
 import reckon.plan.RunSettings;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskReport;
@@ -50,7 +51,7 @@ final class SimulatedRun implements HostedRun, HostedRun.Review {
     @Override
     public RunSettings settings() {
         return new RunSettings(
-                run.id(), leadership.input(), leadership.input(), "UTC", execution.series(), execution.number());
+                run.id(), leadership.input(), leadership.input(), "UTC", execution.series(), execution.number(), Project.NONE, execution.restarts() == 0);
     }
 
     @Override

@@ -45,6 +45,18 @@ class FallbacksTest {
                 .contains("it does not work");
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"MEMORY", "TRANSIENT"})
+    void aReaderOfRegroupedRowsStartsItsRunAgainWithoutThemOnce(Kind kind) {
+        Scenario passing = night(plan().regrouped(0), kind, job -> isOne(job, 1) && job.run().endsWith(".0"));
+        Scenario lasting = night(plan().regrouped(0), kind, job -> isOne(job, 1));
+
+        assertThat(passing.run.isPublished()).isTrue();
+        assertThat(passing.run.restarts).isOne();
+        assertThat(lasting.run.failures).hasSize(1);
+        assertThat(lasting.run.restarts).isOne();
+    }
+
     @Test
     void onePassingFailureDoesNotCostTheStoredRows() {
         int[] failures = {0};
