@@ -10,6 +10,7 @@ import argparse
 import json
 import shutil
 import time
+from collections import Counter
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -53,8 +54,13 @@ def close(options: argparse.Namespace, key: str, night: list[str], is_lost: bool
             replace_workers(options)
         run = client.result()
         wall = time.time() - start
-    stages = drive.kept_detail(options, key)["analysis"]["stages"]
-    stored = [stage.get("stored") or {} for stage in stages]
+    detail = drive.kept_detail(options, key)
+    stored = [stage.get("stored") or {} for stage in detail["analysis"]["stages"]]
+    again = Counter(
+        ("restored " if note else "computed ") + detail["stages"][stage]["name"][:12]
+        for stage, _, _, _, _, _, state, _, note, *_ in detail["attempts"]
+        if state == "redone" and detail["stages"][stage]["tasks"] > 1
+    )
     line = {
         "label": options.label,
         "run": key,
@@ -63,6 +69,7 @@ def close(options: argparse.Namespace, key: str, night: list[str], is_lost: bool
         "task_s": round(run["task_seconds"], 1),
         "redone_s": round(run["redone_seconds"], 1),
         "stored_mb": round(sum(each.get("bytes", 0) for each in stored) / 1e6),
+        "again": again,
         "digest": drive.digest(run["output"], options.cluster),
     }
     print(json.dumps(line), flush=True)

@@ -299,7 +299,7 @@ final class Placement {
                         task.stored,
                         run.smallness.holds(),
                         task.stage.fetches && !run.smallness.holds() && !attempt.restores && task.machines == null,
- attempt.reuses));
+                        attempt.reuses));
     }
 
     private String lastNote(Task task) {

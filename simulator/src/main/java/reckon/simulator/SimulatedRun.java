@@ -51,7 +51,14 @@ final class SimulatedRun implements HostedRun, HostedRun.Review {
     @Override
     public RunSettings settings() {
         return new RunSettings(
-                run.id(), leadership.input(), leadership.input(), "UTC", execution.series(), execution.number(), Project.NONE, execution.restarts() == 0);
+                run.id(),
+                leadership.input(),
+                leadership.input(),
+                "UTC",
+                execution.series(),
+                execution.number(),
+                Project.NONE,
+                execution.restarts() == 0);
     }
 
     @Override

@@ -48,7 +48,8 @@ class FallbacksTest {
     @ParameterizedTest
     @EnumSource(names = {"MEMORY", "TRANSIENT"})
     void aReaderOfRegroupedRowsStartsItsRunAgainWithoutThemOnce(Kind kind) {
-        Scenario passing = night(plan().regrouped(0), kind, job -> isOne(job, 1) && job.run().endsWith(".0"));
+        Scenario passing = night(
+                plan().regrouped(0), kind, job -> isOne(job, 1) && job.run().endsWith(".0"));
         Scenario lasting = night(plan().regrouped(0), kind, job -> isOne(job, 1));
 
         assertThat(passing.run.isPublished()).isTrue();

@@ -104,7 +104,8 @@ record BundleShelf(ShelfObjects objects, Scope scope, Consumer<Exception> troubl
 
     @Override
     public void store(Name group, List<Foreseen> entries, List<String> originals, Path scratch) {
-        long millis = idsOf(originals).stream().mapToLong(id -> id.millis() - 1).min().orElseGet(BundleId::now);
+        long millis =
+                idsOf(originals).stream().mapToLong(id -> id.millis() - 1).min().orElseGet(BundleId::now);
         long bytes = entries.stream().mapToLong(Foreseen::bytes).sum();
         BundleId id = BundleId.next(Mark.NONE, millis, bytes, entries.size());
         try {

@@ -175,7 +175,8 @@ class ShelfTest {
     @Test
     void aCopyGoesBeforeItsOriginal() {
         String original = store(shelf, 0, 1, 1000).getFirst().bundle();
-        shelf.store(GROUP, List.of(new Shelf.Foreseen(name(1), 1000, 0, () -> bytes(1, 1000))), List.of(original), folder);
+        shelf.store(
+                GROUP, List.of(new Shelf.Foreseen(name(1), 1000, 0, () -> bytes(1, 1000))), List.of(original), folder);
 
         shelf.expire(Instant.EPOCH, 1500);
 

@@ -62,8 +62,8 @@ class SecondAttemptTest {
 
             List<TaskReport> attempts = Lists.map(
                     List.of("first", "second"),
-                    attempt ->
-                            kernel.run(plan, run, 0, 0, attempt, new Nowhere(true)).store());
+                    attempt -> kernel.run(plan, run, 0, 0, attempt, new Nowhere(true))
+                            .store());
 
             Scanned first = attempts.getFirst().scans().getFirst();
             Scanned second = attempts.getLast().scans().getFirst();
