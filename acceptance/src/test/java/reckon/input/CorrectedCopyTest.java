@@ -1,7 +1,7 @@
 package reckon.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,14 +9,15 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.apache.commons.codec.digest.DigestUtils;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import reckon.acceptance.known.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import reckon.columns.Batches;
 import reckon.coordinator.records.InputVersions;
 import reckon.duck.Database;
@@ -26,6 +27,7 @@ import reckon.input.delivery.InputFiles;
 import reckon.input.format.Sample;
 import reckon.input.format.SampleRequest;
 import reckon.input.format.Survey;
+import reckon.input.pin.Pins;
 import reckon.input.scan.Scanner;
 import reckon.input.site.InputSite.SurveyRequest;
 import reckon.input.site.Inspection;
@@ -35,6 +37,7 @@ import reckon.plan.Column;
 import reckon.plan.ExpectedFile;
 import reckon.plan.Format;
 import reckon.plan.Lists;
+import reckon.plan.Pipeline;
 import reckon.plan.Scanned;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
@@ -49,36 +52,53 @@ class CorrectedCopyTest {
     @TempDir
     Path folder;
 
-    @Test
-    void theRunFails() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"5, true", "5, false", "6, true", "6, false"})
+    void theRunFailsUnlessItHasTheSameBytes(char rewritten, boolean isExpected) throws IOException {
         String root = folder.toString();
         write(SENT);
-        List<ExpectedFile> list = List.of(new ExpectedFile("a.csv", null, DigestUtils.sha256Hex(SENT)));
+        String checksum = DigestUtils.sha256Hex(SENT);
+        List<ExpectedFile> list = isExpected ? List.of(new ExpectedFile("a.csv", null, checksum)) : List.of();
+        Files.writeString(folder.resolve("a.csv.sha256"), isExpected ? "" : checksum);
         try (LocalSite site = new LocalSite();
                 Database duck = Database.open(Databases.Settings.reading(Scanner.readableFolders(root)))) {
             SortedMap<String, RemoteSite> machines = new TreeMap<>(Map.of("kiel", new Machine(site)));
+            InputFiles files = new InputFiles(root, site, machines);
             Source source;
             try (Catalog catalog = Catalog.onMachines(machines, 1, site, root, "")) {
-                source = catalog.pin(new SourceSpec.Files(Format.CSV, List.of("a.csv"), new TreeMap<>()));
+                List<Source> pinned = List.of(catalog.pin(new SourceSpec.Files(Format.CSV, List.of("a.csv"), new TreeMap<>())));
+                // The stamp of a file that has just been written vouches for nothing.
+                do {
+                    Delivery delivery = new Delivery(files, list);
+                    delivery.requireAsListed(pinned, catalog.checksumsBeside(pinned));
+                    source = delivery.withComparedCopies(new Pipeline(pinned, List.of(), 0, List.of(), List.of()))
+                            .sources()
+                            .getFirst();
+                } while (Objects.requireNonNull(Pins.comparedIn(source).get("a.csv")).stamps().isEmpty());
             }
-            InputFiles files = new InputFiles(root, site, machines);
-            new Delivery(files, list).requireAsListed(List.of(source), Map.of());
+            List<Source> sources = List.of(source);
 
-            write(SENT.replace('6', '5'));
-            List<Column> columns = source.columns();
-            Scanned scanned;
-            try (Scanner rows =
-                    Scanner.open(root, source, List.of(new Split(0, 0, 1)), columns, List.of(), duck, true)) {
-                assertThat(Batches.collect(rows, Lists.map(columns, Column::type))
-                                .rows())
-                        .isEqualTo(220_001);
-                scanned = rows.scanned(0);
+            // An untouched copy needs no machine at the commit.
+            InputFiles away = new InputFiles(root, site, new TreeMap<>(Map.of("ulm", new Machine(site))));
+            var _ = InputVersions.recordOf(away, sources, list, List.of(scan(source, duck)));
+
+            write(SENT.replace('6', rewritten));
+            List<Scanned> scans = List.of(scan(source, duck));
+            Throwable failure = catchThrowable(() -> InputVersions.recordOf(files, sources, list, scans));
+            if (rewritten == '6') {
+                assertThat(failure).isNull();
+            } else {
+                assertThat(failure).hasMessageContaining("a.csv has changed");
             }
-            ExpectedToFail.because(
-                    "no stamp of a copy is kept",
-                    () -> assertThatThrownBy(
-                                    () -> InputVersions.recordOf(files, List.of(source), list, List.of(scanned)))
-                            .hasMessageContaining("a.csv has changed"));
+        }
+    }
+
+    private Scanned scan(Source source, Database duck) {
+        List<Column> columns = source.columns();
+        try (Scanner rows =
+                Scanner.open(folder.toString(), source, List.of(new Split(0, 0, 1)), columns, List.of(), duck, true)) {
+            assertThat(Batches.collect(rows, Lists.map(columns, Column::type)).rows()).isEqualTo(220_001);
+            return rows.scanned(0);
         }
     }
 

@@ -97,15 +97,20 @@ public sealed interface Pinning {
      * @param anyWillDo whether what is read will be compared with a record
      * @param vouched by the number of a file whose copy here was vouched for, the time that this copy had then
      * @param vouchers by path, a reading of all of a pinned copy as JSON, where admission has taken one
+     * @param compared by the path of a large file on the workers' disks, its listed checksums and the copies that had them
      */
     record Copies(
             String older,
             String stamps,
             boolean anyWillDo,
             SortedMap<Integer, Long> vouched,
-            SortedMap<String, String> vouchers) {
+            SortedMap<String, String> vouchers,
+            SortedMap<String, Compared> compared) {
         public Copies(String older, String stamps) {
-            this(older, stamps, false, new TreeMap<>(), new TreeMap<>());
+            this(older, stamps, false, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
         }
     }
+
+    /** @param stamps hashes of those under which copies had the checksums, in ascending order */
+    record Compared(String checksums, List<Long> stamps) {}
 }

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
-import reckon.acceptance.known.ExpectedToFail;
 
 /** What was listed or delivered is billed, excluded by name, or refused. */
 @ExtendWith(Office.Opener.class)
@@ -77,14 +76,14 @@ class LeftOutTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SHA256SUMS", "_temporary/0/day=2/a.csv"})
+    @ValueSource(strings = {"SHA256SUMS", "ulm-2027.sha256", "_temporary/0/day=2/a.csv"})
     void aDepotShowsThatItsDayHasNotComeThoughAllOfItsFoldersAreRuledOut(String sign) throws IOException {
         write("in/depot=kiel/day=1/a.csv", 1);
         write("in/depot=kiel/day=2/a.csv", 2);
         write("in/depot=kiel/day=3/a.csv", 3);
         write("in/depot=ulm/day=1/a.csv", 4);
         write("in/depot=ulm/" + sign, 5);
-        boolean isList = sign.equals("SHA256SUMS");
+        boolean isList = !sign.startsWith("_");
         if (isList) {
             Files.writeString(office.input.resolve("in/depot=ulm/" + sign), sumOf(5, "day=2/a.csv"));
         }
@@ -128,7 +127,12 @@ class LeftOutTest {
         write("in/b.csv", 2);
         Files.createSymbolicLink(office.input.resolve("current"), Path.of("in"));
         assertThat(refusal(ALL, "exclude", List.of("current/b.csv"))).contains("is the same file");
-        expectRefusalToFail("no wildcard is followed outside the search", "exclude", List.of("current/b*.csv"));
+        for (String excluded : List.of("current/b*.csv", "cur*/b.csv", "current/**/b.*", "c*")) {
+            assertThat(refusal(ALL, "exclude", List.of(excluded))).contains("current/", "is the same file");
+        }
+        assertThat(billed(ALL, "exclude", List.of("current/b*.csv", "in/b.csv"))).containsExactly("1");
+        assertThat(billed(ALL, "exclude", List.of("current/c*.csv", "gone/*/b.csv", "current/**/c.*")))
+                .containsExactly("1", "2");
     }
 
     @Test
@@ -138,7 +142,21 @@ class LeftOutTest {
         Object mounts = Map.of("in", office.input.resolve("south").toString());
         assertThat(billed(ALL, "mounts", mounts, "exclude", List.of("in/b.csv")))
                 .containsExactly("1");
-        expectRefusalToFail("each place knows only its own paths", "mounts", mounts, "exclude", List.of("south/b.csv"));
+        Files.createSymbolicLink(office.input.resolve("current"), Path.of("south"));
+        for (String excluded : List.of("south/b.csv", "s*/b.*", "current/b.csv")) {
+            assertThat(refusal(ALL, "mounts", mounts, "exclude", List.of(excluded)))
+                    .contains("but in/b.csv is the same file");
+        }
+        assertThat(billed(ALL, "mounts", mounts, "exclude", List.of("south/b.csv", "in/b.csv")))
+                .containsExactly("1");
+        write("north/b.csv", 3);
+        assertThat(billed(ALL, "mounts", mounts, "exclude", List.of("north/b.csv")))
+                .containsExactly("1", "2");
+
+        Files.delete(office.input.resolve("current"));
+        String bucket = office.copyToS3();
+        assertThat(refusal(ALL, "input", bucket, "mounts", Map.of("in", bucket + "south"), "exclude", List.of("south/b.csv")))
+                .contains("but in/b.csv is the same file");
     }
 
     @Test
@@ -147,20 +165,31 @@ class LeftOutTest {
         Files.writeString(office.input.resolve("in/a.csv.md5"), DigestUtils.md5Hex("id\n2\n"));
         assertThat(refusal(ALL)).contains("in/a.csv has the checksum");
         list("in/a.csv");
-        expectRefusalToFail("only the longest checksum is compared");
+        for (String input : List.of(office.input.toString(), office.copyToS3())) {
+            assertThat(refusal(ALL, "input", input)).contains("instead of " + DigestUtils.md5Hex("id\n2\n"));
+        }
+        Files.writeString(office.input.resolve("in/a.csv.md5"), DigestUtils.md5Hex("id\n1\n"));
+        assertThat(billed(ALL)).containsExactly("1");
     }
 
-    @Test
-    void aListAboveTheSearchCountsUnderAnyOfItsNames() throws IOException {
-        write("in/a.csv", 1);
-        Path list = Files.writeString(office.input.resolve("SHA256SUMS"), sumOf(2, "in/a.csv"));
-        assertThat(refusal(ALL)).contains("in/a.csv has the checksum");
-        Files.move(list, list.resolveSibling("night.sha256"));
-        expectRefusalToFail("only four names are looked for above the search");
-    }
-
-    private void expectRefusalToFail(String reason, Object... fields) {
-        ExpectedToFail.because(reason, () -> assertThat(refusal(ALL, fields)).isNotEmpty());
+    @ParameterizedTest
+    @ValueSource(strings = {"SHA256SUMS", "night.sha256", "sha256sums.txt", "in/2027-01-04.SHA256SUM"})
+    void aListAboveTheSearchCountsUnderAnyOfItsNames(String name) throws IOException {
+        write("in/day=1/a.csv", 1);
+        write("in/day=2/a.csv", 2);
+        write("other.csv", 3);
+        Files.writeString(office.input.resolve("other.csv.md5"), "of no concern");
+        Files.writeString(office.input.resolve("archive.tar.md5"), DigestUtils.md5Hex("archive"));
+        String folder = name.startsWith("in/") ? "" : "in/";
+        String sql = IDS.formatted(DECLARED, "WHERE day = 1");
+        Files.writeString(office.input.resolve(name), sumOf(2, folder + "day=1/a.csv"));
+        for (String input : List.of(office.input.toString(), office.copyToS3())) {
+            assertThat(refusal(sql, "input", input)).contains("in/day=1/a.csv has the checksum");
+        }
+        assertThat(billed(sql, "exclude", List.of(name))).containsExactly("1");
+        Files.writeString(office.input.resolve(name), sumOf(1, folder + "day=1/a.csv") + sumOf(1, folder + "day=2/b.csv"));
+        assertThat(billed(sql)).containsExactly("1");
+        assertThat(refusal(ALL)).contains("in/day=2/b.csv is missing");
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.LoggerFactory;
 import reckon.input.format.FaultyFiles.Fault;
+import reckon.input.store.Checksums;
 import reckon.input.store.Origin;
 import reckon.input.store.Unreadable;
 import reckon.plan.ReckonException;
@@ -151,7 +152,7 @@ public record AgreedFile(PinnedFile file, List<Long> times, Origin origin, Layou
                                 + " differ. Remove the wrong one, or copy the file again.");
             }
             holders.add(machine);
-            checksum = checksum.isEmpty() ? copy.origin().checksum() : checksum;
+            checksum = Checksums.both(checksum, copy.origin().checksum());
             times.add(copy.modifiedMillis());
             stamp += copy.origin().stamp() * (Origin.hashOf(machine) | 1);
         }

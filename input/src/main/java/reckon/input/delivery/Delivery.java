@@ -23,10 +23,13 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.Parallel;
+import reckon.input.pin.Pins;
 import reckon.input.site.InputSite.SurveyRequest;
 import reckon.input.site.Inspection;
 import reckon.input.site.SpreadSite;
+import reckon.input.store.Checksums;
 import reckon.input.store.Glob;
+import reckon.input.store.Origin;
 import reckon.plan.ExpectedFile;
 import reckon.plan.FileRead;
 import reckon.plan.Lists;
@@ -123,30 +126,38 @@ public final class Delivery {
         Map<String, List<FileRead>> reads = new HashMap<>();
         record.files().forEach(file -> reads.put(file.path(), file.reads()));
         for (Source source : sources) {
+            Map<String, String> doubtful = new HashMap<>();
+            Pins.comparedIn(source).forEach((path, compared) -> {
+                if (reads.getOrDefault(path, List.of()).stream()
+                        .anyMatch(read -> !compared.stamps().contains(Origin.hashOf(read.stamp())))) {
+                    doubtful.put(path, compared.checksums());
+                }
+            });
             ListedStamps stamps = new ListedStamps(files, source);
-            if (stamps.wereReadAsListed(reads) || stamps.touched().isEmpty()) {
-                continue;
+            if (!stamps.wereReadAsListed(reads) && stamps.touched().isPresent()) {
+                Set<String> large = stamps.paths();
+                files.shared().survey(new SurveyRequest(files.root(), source.spec()).keptTo(large)).files().stream()
+                        .filter(file -> !file.origin().checksum().isEmpty())
+                        .forEach(file -> checksums.putIfAbsent(file.path(), file.origin().checksum()));
+                large.forEach(path -> doubtful.compute(path, (_, _) -> checksums.get(path)));
             }
-            Set<String> large = stamps.paths();
-            files.shared().survey(new SurveyRequest(files.root(), source.spec()).keptTo(large)).files().stream()
-                    .filter(file -> !file.origin().checksum().isEmpty())
-                    .forEach(file ->
-                            checksums.putIfAbsent(file.path(), file.origin().checksum()));
-            List<InputRecord.File> listed = Lists.filter(
-                    record.files(),
-                    file -> large.contains(file.path())
-                            && checksums.containsKey(file.path())
-                            && !file.reads().isEmpty());
-            new TreeMap<>(files.digestsAsRead(
-                            listed,
-                            path -> ExpectedFile.algorithmOf(Objects.requireNonNull(checksums.get(path))),
-                            List.of(source)))
-                    .forEach((path, copy) -> {
-                        if (!copy.checksum().equals(checksums.get(path))) {
-                            throw InputFiles.changed(path);
-                        }
-                    });
+            if (!doubtful.isEmpty()) {
+                requireAgain(source, doubtful, record);
+            }
         }
+    }
+
+    /** @param listed the checksums by path */
+    private void requireAgain(Source source, Map<String, String> listed, InputRecord record) {
+        List<InputRecord.File> read =
+                Lists.filter(record.files(), file -> listed.containsKey(file.path()) && !file.reads().isEmpty());
+        new TreeMap<>(files.digestsAsRead(
+                        read, path -> Checksums.algorithmsOf(Objects.requireNonNull(listed.get(path))), List.of(source)))
+                .forEach((path, copy) -> {
+                    if (!copy.checksum().equals(listed.get(path))) {
+                        throw InputFiles.changed(path);
+                    }
+                });
     }
 
     /**

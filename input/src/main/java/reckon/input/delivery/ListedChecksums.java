@@ -5,17 +5,25 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import reckon.input.facts.VerifiedChecksums;
 import reckon.input.format.PinnedVersion;
+import reckon.input.pin.Pins;
 import reckon.input.site.Inspection;
 import reckon.input.site.Inspection.Found;
 import reckon.input.site.Inspection.Wanted;
-import reckon.plan.ExpectedFile;
+import reckon.input.store.Checksums;
+import reckon.input.store.Fingerprint;
+import reckon.input.store.Origin;
+import reckon.plan.FileRead;
 import reckon.plan.Lists;
+import reckon.plan.Pinning;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
 
@@ -25,6 +33,7 @@ final class ListedChecksums {
     private final SortedMap<String, String> listed;
     private final Map<String, PinnedFile> pinned = new HashMap<>();
     private final Map<String, Set<String>> answered = new HashMap<>();
+    private final Map<String, SortedSet<Long>> stamps = new HashMap<>();
     private final SortedSet<String> replaced = new TreeSet<>();
 
     /** @param listed by path */
@@ -56,7 +65,7 @@ final class ListedChecksums {
                         List.of(),
                         false,
                         new Inspection.Digest(
-                                ExpectedFile.algorithmOf(file.getValue()), sizes.getOrDefault(file.getKey(), 0L)),
+                                Checksums.algorithmsOf(file.getValue()), sizes.getOrDefault(file.getKey(), 0L)),
                         versions.get(file.getKey())))
                 .toList();
         SortedSet<String> faults = new TreeSet<>();
@@ -82,11 +91,25 @@ final class ListedChecksums {
         }
     }
 
-    /** A machine that fell silent before it gave a file's checksum holds no copy of it for this run. */
+    /**
+     * A machine that fell silent before it gave a file's checksum holds no copy of it for this run. A large copy can be rewritten
+     * with its size, time and fingerprint kept, so the source keeps the stamps under which those were compared.
+     */
     Source withComparedCopies(Source source) {
-        return source.spec().published()
-                ? source
-                : source.withFiles(Lists.map(source.files(), this::withComparedCopies));
+        if (source.spec().published()) {
+            return source;
+        }
+        SortedMap<String, Pinning.Compared> compared = new TreeMap<>();
+        for (PinnedFile file : source.files()) {
+            if (!file.holders().isEmpty() && file.bytes() > Fingerprint.WHOLE_BYTES && answered.containsKey(file.path())) {
+                compared.put(
+                        file.path(),
+                        new Pinning.Compared(
+                                Objects.requireNonNull(listed.get(file.path())),
+                                List.copyOf(stamps.getOrDefault(file.path(), new TreeSet<>()))));
+            }
+        }
+        return Pins.withCompared(source.withFiles(Lists.map(source.files(), this::withComparedCopies)), compared);
     }
 
     private PinnedFile withComparedCopies(PinnedFile file) {
@@ -108,13 +131,16 @@ final class ListedChecksums {
             replaced.add(copy.path());
         } else if (copy.checksum().equals(listed.get(copy.path()))) {
             verified.confirm(copy.path(), copy.version());
+            if (!machine.isEmpty() && !copy.stamp().equals(FileRead.NO_STAMP)) {
+                stamps.computeIfAbsent(copy.path(), _ -> new TreeSet<>()).add(Origin.hashOf(copy.stamp()));
+            }
         } else {
-            faults.add("%s%s has the checksum %s instead of %s"
-                    .formatted(
-                            copy.path(),
-                            machine.isEmpty() ? "" : " on " + machine,
-                            copy.checksum(),
-                            listed.get(copy.path())));
+            List<String> taken = Checksums.each(copy.checksum());
+            List<String> sent = Checksums.each(Objects.requireNonNull(listed.get(copy.path())));
+            IntStream.range(0, sent.size())
+                    .filter(at -> !taken.get(at).equals(sent.get(at)))
+                    .forEach(at -> faults.add("%s%s has the checksum %s instead of %s"
+                            .formatted(copy.path(), machine.isEmpty() ? "" : " on " + machine, taken.get(at), sent.get(at))));
         }
     }
 

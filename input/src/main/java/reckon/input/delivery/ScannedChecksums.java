@@ -6,7 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import reckon.input.facts.VerifiedChecksums;
 import reckon.input.scan.Digests;
-import reckon.plan.ExpectedFile;
+import reckon.input.store.Checksums;
 import reckon.plan.Source.PinnedFile;
 
 /**
@@ -30,7 +30,7 @@ public final class ScannedChecksums {
         for (PinnedFile file : batch) {
             String checksum = listed.get(file.path());
             if (checksum != null && !verified().has(file, checksum)) {
-                algorithms.put(file.path(), ExpectedFile.algorithmOf(checksum));
+                algorithms.put(file.path(), Checksums.algorithmsOf(checksum));
             }
         }
         return algorithms;

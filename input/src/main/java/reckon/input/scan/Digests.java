@@ -1,10 +1,10 @@
 package reckon.input.scan;
 
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import reckon.input.store.Checksums;
 import reckon.input.store.OpenFile;
 import reckon.input.store.Store;
 import reckon.input.store.WholeFile;
@@ -49,9 +49,9 @@ public final class Digests {
             return own.open(entry);
         }
         WholeFile file = new WholeFile(store.open(entry));
-        byte[] digest = file.digest(Objects.requireNonNull(algorithms.get(entry.path())), 0, file.size());
+        String checksum = Checksums.of(file, Objects.requireNonNull(algorithms.get(entry.path())));
         found.put(
-                entry.path(), new Digest(HexFormat.of().formatHex(digest), file.isVersioned() ? entry.version() : ""));
+                entry.path(), new Digest(checksum, file.isVersioned() ? entry.version() : ""));
         return file;
     }
 }

@@ -1,7 +1,7 @@
 package reckon.input.site;
 
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -16,11 +16,13 @@ import reckon.input.Failures;
 import reckon.input.Parallel;
 import reckon.input.format.PinnedVersion;
 import reckon.input.lines.Unpacked;
+import reckon.input.store.Checksums;
 import reckon.input.store.ETags;
 import reckon.input.store.Fingerprint;
 import reckon.input.store.HashedFile;
 import reckon.input.store.OpenFile;
 import reckon.input.store.ReadHash;
+import reckon.input.store.Stamps;
 import reckon.input.store.Store;
 import reckon.input.store.Unreadable;
 import reckon.parquet.ByteRange;
@@ -88,6 +90,7 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
      * @param asRead without reading, whether the run read this very copy; else whether it has every byte that the run read
      * @param unread what the former ETag says of all other bytes
      * @param checksum empty unless a digest was wanted
+     * @param stamp that of a large file in a folder, if it vouches for the bytes that have that checksum
      * @param isOtherVersion whether it is not the pinned one, so that nothing of it was judged
      * @param failure if there is one, the rest says nothing
      */
@@ -101,6 +104,7 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
             boolean beingWritten,
             List<Unpacked.Start> starts,
             String checksum,
+            String stamp,
             boolean isOtherVersion,
             @Nullable Unreadable failure) {}
 
@@ -171,13 +175,16 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
 
     /** @param failure none if it is another version than the pinned one */
     private static Found unjudged(String path, @Nullable Unreadable failure) {
-        return new Found(path, 0, 0, "", false, ETags.Verdict.UNKNOWN, false, List.of(), "", failure == null, failure);
+        return new Found(path, 0, 0, "", false, ETags.Verdict.UNKNOWN, false, List.of(), "", FileRead.NO_STAMP, failure == null, failure);
     }
 
     private Found examine(Store store, Store.Entry entry, Wanted wanted, Set<String> written) {
         try {
             List<Unpacked.Start> starts = Lists.map(
                     wanted.starts(), bytes -> read(store, entry, wanted, file -> Unpacked.startOf(file, bytes)));
+            boolean isStamped = wanted.digest() != null && entry.version().isEmpty() && entry.bytes() > Fingerprint.WHOLE_BYTES;
+            String stamp = isStamped ? store.stamp(entry) : FileRead.NO_STAMP;
+            boolean vouches = isStamped && Stamps.vouchesFrom(Instant.now(), "", stamp);
             String checksum = wanted.digest() == null ? "" : checksumOf(store, entry, wanted, wanted.digest());
             boolean asRead = isAsRead(store, entry, wanted);
             return new Found(
@@ -190,6 +197,7 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
                     written.contains(entry.path()),
                     starts,
                     checksum,
+                    vouches && store.stamp(entry).equals(stamp) ? stamp : FileRead.NO_STAMP,
                     false,
                     null);
         } catch (Failures.Changed changed) {
@@ -226,7 +234,7 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
                 return Fingerprint.ofFooter(Footer.bytesOf(file)).text();
             }
             file.foresee(List.of(List.of(new ByteRange(0, file.size()))));
-            return HexFormat.of().formatHex(file.digest(digest.algorithm(), 0, file.size()));
+            return Checksums.of(file, digest.algorithm());
         });
     }
 

@@ -89,6 +89,7 @@ public final class BucketStore implements Store {
             return group;
         });
         Map<String, CompletableFuture<List<String>>> logs = new ConcurrentHashMap<>();
+        Map<String, CompletableFuture<List<String>>> sent = new ConcurrentHashMap<>();
         List<List<Unreadable>> foreign = Lists.map(globs, _ -> new ArrayList<>());
         Map<String, Entry> found = new TreeMap<>();
         Parallel.map(IntStream.range(0, globs.size()).boxed().toList(), LISTINGS_CHECKED_AT_ONCE, index -> {
@@ -96,6 +97,7 @@ public final class BucketStore implements Store {
                     return listing.checked(
                             log -> explore(
                                     log, listing, Objects.requireNonNull(byPrefix.floorKey(listing.prefix())), logs),
+                            folder -> Parallel.await(sent.computeIfAbsent(folder, _ -> Parallel.start("input-lists", () -> sentIn(folder)))),
                             parallelism(),
                             foreign.get(index)::add);
                 })
@@ -125,6 +127,13 @@ public final class BucketStore implements Store {
             Parallel.await(known.computeIfAbsent(log, _ -> Parallel.start("input-log", () -> pathsIn(log))))
                     .forEach(listing::notice);
         }
+    }
+
+    private List<String> sentIn(String folder) {
+        return s3.children(folder.isEmpty() ? root : root.resolve(folder.substring(0, folder.length() - 1)))
+                .map(key -> key.substring(root.folderPrefix().length()))
+                .filter(ChecksumFiles::matters)
+                .toList();
     }
 
     private List<String> pathsIn(String log) {

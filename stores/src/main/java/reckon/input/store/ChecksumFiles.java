@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -33,9 +32,6 @@ final class ChecksumFiles {
 
     private static final Pattern NAME = Pattern.compile(
             "(?is)(.*)\\.(?:KIND)(?:sum)?|(?:.*/)?(?:KIND)sums?(?:\\.txt)?".replace("KIND", String.join("|", KINDS)));
-
-    /** The names that are looked for in the folders above a search. */
-    private static final List<String> LISTS = Lists.map(KINDS, kind -> kind.toUpperCase(Locale.ROOT) + "SUMS");
 
     /** {@code extract} writes it before its tables, and {@code SHA256SUMS} after them. */
     private static final String RECORD = "_record.json";
@@ -75,31 +71,35 @@ final class ChecksumFiles {
         this.count = count;
     }
 
-    static boolean isList(String path) {
-        return LISTS.contains(Leftovers.nameOf(path));
+    /** Whether it is a file of checksums that may be for more than one file. */
+    static boolean mayBeList(String path) {
+        return isOfChecksums(path) && beforeTheKind(path).filter(Glob::namesData).isEmpty();
     }
 
-    /** What the search does not come across: the checksum of a file at which it starts, and a list in any folder above. */
-    List<String> outside() {
-        List<String> outside = new ArrayList<>();
-        for (String kind : KINDS) {
-            Stream.of(glob.start(), stemOf(glob.start())).distinct().forEach(name -> outside.add(name + "." + kind));
-        }
+    /** Whether {@link #notice} must see it, if it lies in one of the {@link #foldersAbove}. */
+    static boolean matters(String path) {
+        return Leftovers.nameOf(path).equals(RECORD) || isOfChecksums(path);
+    }
+
+    private static boolean isOfChecksums(String path) {
+        return !Glob.namesData(path) && NAME.matcher(path).matches();
+    }
+
+    /** The search does not come across what these hold: lists, and the checksum of a file at which it starts. */
+    List<String> foldersAbove() {
+        List<String> folders = new ArrayList<>();
         for (String folder = glob.start(); !folder.isEmpty(); ) {
             folder = Leftovers.folderOf(folder);
-            for (String list : LISTS) {
-                outside.add(folder + list);
-            }
-            outside.add(folder + RECORD);
+            folders.add(folder);
         }
-        return outside;
+        return folders;
     }
 
     /** Must see every name in the folders of the files that are read. */
     void notice(String path) {
         if (Leftovers.nameOf(path).equals(RECORD)) {
             records.add(path);
-        } else if (!Glob.namesData(path) && NAME.matcher(path).matches()) {
+        } else if (isOfChecksums(path)) {
             paths.add(path);
         } else if (!glob.hasEndingOf(path) && glob.matches(stemOf(path) + glob.ending())) {
             otherStems.add(stemOf(path));
@@ -124,10 +124,7 @@ final class ChecksumFiles {
                 }));
         sent.forEach((key, sum) -> found.computeIfPresent(
                 (String) key.getFirst(),
-                (_, entry) ->
-                        entry.origin().checksum().length() < sum.checksum().length()
-                                ? entry.withChecksum(sum.checksum())
-                                : entry));
+                (_, entry) -> entry.withChecksum(Checksums.both(entry.origin().checksum(), sum.checksum()))));
     }
 
     private boolean mayList(String folder) {

@@ -3,18 +3,24 @@ package reckon.input.store;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import reckon.plan.Wildcards;
 
 /**
  * Where the excluded names of a folder lead. Whoever excludes a link may mean its rows, or only their second name, so a run
@@ -35,8 +41,46 @@ final class ExcludedLinks {
         this.root = root;
     }
 
+    /** Follows what these exclusions name, also where no search comes. Below {@code **}, only a link above it is seen. */
+    void followAll(List<String> exclusions, Predicate<String> isExcluded) {
+        for (String exclusion : exclusions) {
+            // Brackets may be part of a name.
+            follow(exclusion);
+            if (Wildcards.in(exclusion)) {
+                expand("", List.of(exclusion.split("/")), isExcluded);
+            }
+        }
+    }
+
+    /** @param folder with its slash, or empty for the root */
+    private void expand(String folder, List<String> names, Predicate<String> isExcluded) {
+        String name = names.getFirst();
+        try {
+            Path real = root.resolve(folder).toRealPath();
+            boolean isLinked = !real.equals(root.resolve(folder));
+            if (!real.startsWith(root) || (name.equals("**") && !isLinked)) {
+                return;
+            }
+            Predicate<String> fits = Pattern.compile(name.equals("**") ? ".+" : Wildcards.regexOf(name, "[^/]"), Pattern.DOTALL)
+                    .asMatchPredicate();
+            try (Stream<Path> found = name.equals("**")
+                    ? Files.walk(real)
+                    : Wildcards.in(name) ? Files.list(real) : Stream.of(real.resolve(name))) {
+                found.map(path -> real.relativize(path).toString()).filter(fits).forEach(child -> {
+                    if (names.size() > 1 && !name.equals("**")) {
+                        expand(folder + child + "/", names.subList(1, names.size()), isExcluded);
+                    } else if (isExcluded.test(folder + child)) {
+                        follow(folder + child);
+                    }
+                });
+            }
+        } catch (IOException | UncheckedIOException leadsNowhere) {
+            // See below.
+        }
+    }
+
     /** A name that cannot be followed leads to nothing that the run could read, and excluding it is the way past it. */
-    void follow(String excluded) {
+    private void follow(String excluded) {
         try {
             Path named = root.resolve(excluded);
             Path real = named.toRealPath();
@@ -79,7 +123,7 @@ final class ExcludedLinks {
     void pass(String link, String target, Glob glob) {
         if (glob.excludes(target)
                 && !glob.excludes(link)
-                && !glob.plainExclusions().contains(target)) {
+                && !glob.plainExclusionsOf(target).contains(target)) {
             cutOff.put(link, target);
         }
     }
@@ -97,20 +141,38 @@ final class ExcludedLinks {
             return;
         }
         for (Store.Entry file : read) {
-            String real = file.origin().target().isEmpty()
-                    ? file.path()
-                    : file.origin().target();
-            for (int end = real.length(); end > 0; end = real.lastIndexOf('/', end - 1)) {
-                String name = names.get(real.substring(0, end));
-                if (name != null) {
-                    String refusal =
-                            ("--exclude leaves out %s, but %s is the same file, and would be read. To leave its rows out,"
-                                            + " exclude %s too. To read them once, drop the exclusion, and remove the link or choose the files with a glob.")
-                                    .formatted(name + real.substring(end), file.path(), real.substring(0, end));
-                    onRead.accept(new Unreadable(name + "/", DATA, refusal, true, false));
-                    return;
-                }
+            String real = realPathOf(file);
+            Optional<String> target = targetAbove(real);
+            if (target.isPresent()) {
+                onRead.accept(refusal(nameOf(real).orElseThrow(), file.path(), target.get()));
+                return;
             }
         }
+    }
+
+    static String realPathOf(Store.Entry file) {
+        return file.origin().target().isEmpty() ? file.path() : file.origin().target();
+    }
+
+    /** An excluded name of the file that has this path without links. */
+    Optional<String> nameOf(String real) {
+        return targetAbove(real).map(target -> names.get(target) + real.substring(target.length()));
+    }
+
+    private Optional<String> targetAbove(String real) {
+        for (int end = real.length(); end > 0; end = real.lastIndexOf('/', end - 1)) {
+            if (names.containsKey(real.substring(0, end))) {
+                return Optional.of(real.substring(0, end));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** @param toExclude what else must be excluded, so that the file is not read */
+    static Unreadable refusal(String excluded, String read, String toExclude) {
+        String refusal = ("--exclude leaves out %s, but %s is the same file, and would be read. To leave its rows out,"
+                        + " exclude %s too. To read them once, drop the exclusion, and remove the link or choose the files with a glob.")
+                .formatted(excluded, read, toExclude);
+        return new Unreadable(excluded + "/", DATA, refusal, true, false);
     }
 }

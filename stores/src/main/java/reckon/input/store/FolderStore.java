@@ -11,7 +11,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -51,7 +53,8 @@ public final class FolderStore implements Store {
                 return List.of();
             }
             ExcludedLinks links = new ExcludedLinks(root.toRealPath());
-            begun.getFirst().plainExclusions().forEach(links::follow);
+            links.followAll(begun.getFirst().exclusions(), begun.getFirst()::excludes);
+            Map<String, List<String>> sent = new HashMap<>();
             for (Glob glob : begun) {
                 String start = glob.start().replaceFirst("/\\z", "");
                 Listing listing = new Listing(this, glob, root.toRealPath().toString(), count);
@@ -60,7 +63,7 @@ public final class FolderStore implements Store {
                         start,
                         new Search(glob, listing, links),
                         parallelism());
-                found.putAll(listing.checked(log -> explore(log, listing), 1, onForeign));
+                found.putAll(listing.checked(log -> explore(log, listing), folder -> sent.computeIfAbsent(folder, this::sentIn), 1, onForeign));
             }
             links.reportAmong(found.values(), onForeign);
         } catch (IOException e) {
@@ -130,6 +133,18 @@ public final class FolderStore implements Store {
             return true;
         } catch (IOException e) {
             return false;
+        }
+    }
+
+    private List<String> sentIn(String folder) {
+        try (Stream<Path> children = Files.list(root.resolve(folder))) {
+            return children.map(child -> folder + child.getFileName())
+                    .filter(ChecksumFiles::matters)
+                    .toList();
+        } catch (NoSuchFileException removedSinceTheListing) {
+            return List.of();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

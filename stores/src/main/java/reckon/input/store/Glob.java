@@ -67,8 +67,8 @@ public final class Glob {
 
     private final Predicate<String> excluded;
 
-    /** The exclusions without a wildcard. */
-    private final List<String> plainExclusions;
+    /** As they are written, within the place that has its files. */
+    private final List<String> exclusions;
 
     /** Its own {@link #start}, and those of the searches in the other folders to which its source is kept. */
     private final NavigableSet<String> starts;
@@ -78,6 +78,15 @@ public final class Glob {
         return mounts.excluded().stream()
                 .filter(text -> !Wildcards.in(text))
                 .map(text -> String.join("/", namesOf(text)))
+                .toList();
+    }
+
+    /** Those that begin in the place of this name, by their paths within it. */
+    static List<String> exclusionsIn(Mounts mounts, String name) {
+        return mounts.excluded().stream()
+                .map(text -> String.join("/", namesOf(text)))
+                .filter(path -> mounts.nameOf(path).equals(name))
+                .map(mounts::within)
                 .toList();
     }
 
@@ -117,19 +126,16 @@ public final class Glob {
     /** For each of these folders, which lie below its {@link #prefix}, only its files there. One may be a file that it {@link #skipsForItsName}. */
     public List<Glob> within(List<String> some) {
         NavigableSet<String> all = new TreeSet<>(Lists.map(some, path -> skipsForItsName(path) ? path : path + "/"));
-        return Lists.map(List.copyOf(all), own -> new Glob(this, own, all, only, excluded, plainExclusions));
+        return Lists.map(List.copyOf(all), own -> new Glob(this, own, all, only, excluded, exclusions));
     }
 
     /** The same files, by their paths within the place that has them. */
     Glob in(Mounts mounts) {
         Predicate<String> left = excludedBy(mounts);
         String name = mounts.nameOf(prefix);
-        List<String> plain = plainExclusionsOf(mounts).stream()
-                .filter(path -> mounts.nameOf(path).equals(name))
-                .map(mounts::within)
-                .toList();
+        List<String> own = exclusionsIn(mounts, name);
         if (!mounts.has(prefix)) {
-            return new Glob(this, start, starts, only, left, plain);
+            return new Glob(this, start, starts, only, left, own);
         }
         String rest = mounts.within(String.join("/", namesOf(text)));
         NavigableSet<String> inside = only == null
@@ -141,7 +147,7 @@ public final class Glob {
                 new TreeSet<>(starts.stream().map(mounts::within).toList()),
                 inside,
                 path -> left.test(Mounts.pathOf(name, path)),
-                plain);
+                own);
     }
 
     private static SortedSet<String> below(NavigableSet<String> paths, String folder) {
@@ -154,9 +160,9 @@ public final class Glob {
             NavigableSet<String> starts,
             @Nullable NavigableSet<String> only,
             Predicate<String> excluded,
-            List<String> plainExclusions) {
+            List<String> exclusions) {
         this.starts = starts;
-        this.plainExclusions = plainExclusions;
+        this.exclusions = exclusions;
         hidden = whole.hidden;
         this.excluded = excluded;
         this.start = start;
@@ -174,7 +180,7 @@ public final class Glob {
 
     private Glob(String text, SourceSpec spec, boolean hidesUnderscores) {
         hidden = hidesUnderscores ? HIDDEN : NEVER_DATA;
-        plainExclusions = List.of();
+        exclusions = List.of();
         this.text = text;
         this.spec = spec;
         only = null;
@@ -250,13 +256,13 @@ public final class Glob {
         return excluded.test(path);
     }
 
-    List<String> plainExclusions() {
-        return plainExclusions;
+    List<String> exclusions() {
+        return exclusions;
     }
 
-    /** Those that name this file, or a folder above it. */
+    /** Those without a wildcard that name this file, or a folder above it. */
     List<String> plainExclusionsOf(String path) {
-        return Lists.filter(plainExclusions, name -> isOrHolds(name, path));
+        return Lists.filter(exclusions, name -> isOrHolds(name, path) && !Wildcards.in(name));
     }
 
     public static boolean isOrHolds(String name, String path) {

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -72,7 +73,7 @@ final class Listing {
         this.checksums = new ChecksumFiles(store, glob, root, count);
         this.root = root;
         this.glob = glob;
-        outside = Lists.join(leftovers.outside(), checksums.outside());
+        outside = leftovers.outside();
     }
 
     String root() {
@@ -125,11 +126,15 @@ final class Listing {
 
     /**
      * @param explore sees to it that a file, or what a folder holds, has been {@link #notice noticed}
+     * @param sentIn gives the files right in a folder that {@link ChecksumFiles#matters}
      * @param threads how many may call it at once
      */
-    SortedMap<String, Store.Entry> checked(Consumer<String> explore, int threads, Consumer<Unreadable> onForeign) {
+    SortedMap<String, Store.Entry> checked(Consumer<String> explore, Function<String, List<String>> sentIn, int threads, Consumer<Unreadable> onForeign) {
         found.values().removeIf(this::marksFolder);
-        Parallel.inSlices(outside, threads, 1, paths -> paths.forEach(explore));
+        List<Runnable> looks = Lists.join(
+                Lists.map(outside, path -> () -> explore.accept(path)),
+                Lists.map(checksums.foldersAbove(), folder -> () -> sentIn.apply(folder).forEach(this::pass)));
+        Parallel.inSlices(looks, threads, 1, some -> some.forEach(Runnable::run));
         checksums.addTo(found);
         if (!glob.isSettled()) {
             checksums.reportUnclear(onForeign);

@@ -42,7 +42,7 @@ final class MountedStore implements Store {
         List<Entry> found = new ArrayList<>();
         for (List<Glob> own : Lists.grouped(globs, glob -> mounts.nameOf(glob.prefix()))) {
             String name = mounts.nameOf(own.getFirst().prefix());
-            storeOf(name)
+            List<Entry> listed = storeOf(name)
                     .list(
                             Lists.map(own, glob -> glob.in(mounts)),
                             other -> onForeign.accept(new Unreadable(
@@ -52,8 +52,9 @@ final class MountedStore implements Store {
                                     other.ofThisCopy(),
                                     other.refused(),
                                     other.isAbsent())),
-                            count)
-                    .forEach(entry -> found.add(outside(name, entry)));
+                            count);
+            listed.forEach(entry -> found.add(outside(name, entry)));
+            new OverlappingPlaces(mounts).excludedElsewhere(name, listed).ifPresent(onForeign);
         }
         found.sort(Comparator.comparing(Entry::path));
         return found;

@@ -43,12 +43,17 @@ public interface OpenFile extends RandomAccess, AutoCloseable {
     default void bypassCache() {}
 
     default byte[] digest(String algorithm, long start, long end) {
-        int bufferBytes = 4 << 20;
         MessageDigest digest = DigestUtils.getDigest(algorithm);
-        for (long at = start; at < end; at += bufferBytes) {
-            digest.update(read(at, (int) Math.min(bufferBytes, end - at)));
-        }
+        update(List.of(digest), start, end);
         return digest.digest();
+    }
+
+    default void update(List<MessageDigest> digests, long start, long end) {
+        int bufferBytes = 4 << 20;
+        for (long at = start; at < end; at += bufferBytes) {
+            byte[] bytes = read(at, (int) Math.min(bufferBytes, end - at));
+            digests.forEach(digest -> digest.update(bytes));
+        }
     }
 
     /** A file for DuckDB that has at least these ranges, until this one is closed. */

@@ -11,7 +11,7 @@ import org.apache.commons.codec.digest.MurmurHash3;
  * @param target the path under the root that links lead to, or empty if none is on the way
  * @param link if the file's own name is a link, where that lies once the links to folders are followed; else empty
  * @param glimpse a hash of its unpacked start or its footer, which equal files share however they were stored, or 0
- * @param checksum what its sender has put beside it, or empty
+ * @param checksum the {@link Checksums} that its sender has put beside it, or empty
  */
 public record Origin(long stamp, String target, String link, long glimpse, String checksum) {
     public static final Origin NONE = new Origin(0, "", "", 0, "");

@@ -80,7 +80,7 @@ public interface Store {
                     inner.add(folder);
                 } else if (path.endsWith("/") ? glob.maySkipIn(folder) : glob.skipsForItsName(path)) {
                     hidden.add(path.endsWith("/") ? folder : path);
-                } else if (path.endsWith("/") ? Leftovers.isTemporary(folder) : ChecksumFiles.isList(path)) {
+                } else if (path.endsWith("/") ? Leftovers.isTemporary(folder) : ChecksumFiles.mayBeList(path)) {
                     signs.add(path.endsWith("/") ? folder : path);
                 }
             }
