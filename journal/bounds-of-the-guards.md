@@ -34,7 +34,7 @@ Two files can be copies only if they agree as far as the family's shortest goes,
 | The same above the input in a bucket | Any error that was not transient | Only a 403 |
 | Looking for a file's writer | Any error meant that it has none. | Only "no such file". The processes of other users still cannot be seen, which the quiet time is for. |
 | `b.csv.sha256` without a checksum | Passed over | Refused, unless it is empty |
-| Two checksums of one kind for a file | The last one won. | Refused. Of different kinds, the longest is compared. |
+| Two checksums of one kind for a file | The last one won. | Refused. Of different kinds, [each is compared](bugs/list-or-checksum-passed-over.md). |
 | An excluded folder or link | It was searched, so its errors failed the run. | It is searched only for links, and its errors are passed over: excluding it is the way on. |
 | A machine that cannot read its copy | It holds no copy for this run, and a file without any refuses. | The same |
 | A stamp or an entry of stored work that cannot be read | A miss, so the file is read | The same |

@@ -66,7 +66,8 @@ class CorrectedCopyTest {
             InputFiles files = new InputFiles(root, site, machines);
             Source source;
             try (Catalog catalog = Catalog.onMachines(machines, 1, site, root, "")) {
-                List<Source> pinned = List.of(catalog.pin(new SourceSpec.Files(Format.CSV, List.of("a.csv"), new TreeMap<>())));
+                List<Source> pinned =
+                        List.of(catalog.pin(new SourceSpec.Files(Format.CSV, List.of("a.csv"), new TreeMap<>())));
                 // The stamp of a file that has just been written vouches for nothing.
                 do {
                     Delivery delivery = new Delivery(files, list);
@@ -74,7 +75,9 @@ class CorrectedCopyTest {
                     source = delivery.withComparedCopies(new Pipeline(pinned, List.of(), 0, List.of(), List.of()))
                             .sources()
                             .getFirst();
-                } while (Objects.requireNonNull(Pins.comparedIn(source).get("a.csv")).stamps().isEmpty());
+                } while (Objects.requireNonNull(Pins.comparedIn(source).get("a.csv"))
+                        .stamps()
+                        .isEmpty());
             }
             List<Source> sources = List.of(source);
 
@@ -97,7 +100,8 @@ class CorrectedCopyTest {
         List<Column> columns = source.columns();
         try (Scanner rows =
                 Scanner.open(folder.toString(), source, List.of(new Split(0, 0, 1)), columns, List.of(), duck, true)) {
-            assertThat(Batches.collect(rows, Lists.map(columns, Column::type)).rows()).isEqualTo(220_001);
+            assertThat(Batches.collect(rows, Lists.map(columns, Column::type)).rows())
+                    .isEqualTo(220_001);
             return rows.scanned(0);
         }
     }

@@ -130,7 +130,8 @@ class LeftOutTest {
         for (String excluded : List.of("current/b*.csv", "cur*/b.csv", "current/**/b.*", "c*")) {
             assertThat(refusal(ALL, "exclude", List.of(excluded))).contains("current/", "is the same file");
         }
-        assertThat(billed(ALL, "exclude", List.of("current/b*.csv", "in/b.csv"))).containsExactly("1");
+        assertThat(billed(ALL, "exclude", List.of("current/b*.csv", "in/b.csv")))
+                .containsExactly("1");
         assertThat(billed(ALL, "exclude", List.of("current/c*.csv", "gone/*/b.csv", "current/**/c.*")))
                 .containsExactly("1", "2");
     }
@@ -155,7 +156,14 @@ class LeftOutTest {
 
         Files.delete(office.input.resolve("current"));
         String bucket = office.copyToS3();
-        assertThat(refusal(ALL, "input", bucket, "mounts", Map.of("in", bucket + "south"), "exclude", List.of("south/b.csv")))
+        assertThat(refusal(
+                        ALL,
+                        "input",
+                        bucket,
+                        "mounts",
+                        Map.of("in", bucket + "south"),
+                        "exclude",
+                        List.of("south/b.csv")))
                 .contains("but in/b.csv is the same file");
     }
 
@@ -179,6 +187,7 @@ class LeftOutTest {
         write("in/day=2/a.csv", 2);
         write("other.csv", 3);
         Files.writeString(office.input.resolve("other.csv.md5"), "of no concern");
+        Files.writeString(office.input.resolve("other.md5"), "0".repeat(33));
         Files.writeString(office.input.resolve("archive.tar.md5"), DigestUtils.md5Hex("archive"));
         String folder = name.startsWith("in/") ? "" : "in/";
         String sql = IDS.formatted(DECLARED, "WHERE day = 1");
@@ -187,7 +196,8 @@ class LeftOutTest {
             assertThat(refusal(sql, "input", input)).contains("in/day=1/a.csv has the checksum");
         }
         assertThat(billed(sql, "exclude", List.of(name))).containsExactly("1");
-        Files.writeString(office.input.resolve(name), sumOf(1, folder + "day=1/a.csv") + sumOf(1, folder + "day=2/b.csv"));
+        Files.writeString(
+                office.input.resolve(name), sumOf(1, folder + "day=1/a.csv") + sumOf(1, folder + "day=2/b.csv"));
         assertThat(billed(sql)).containsExactly("1");
         assertThat(refusal(ALL)).contains("in/day=2/b.csv is missing");
     }

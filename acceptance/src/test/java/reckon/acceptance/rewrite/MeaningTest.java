@@ -149,12 +149,21 @@ class MeaningTest {
     @ValueSource(
             strings = {
                 "CREATE TABLE t AS SELECT no::VARCHAR AS text FROM n",
-                "CREATE TABLE t AS SELECT no, label FROM n LEFT JOIN r USING (region) UNION ALL SELECT 0, 'none'",
                 "CREATE TABLE t AS FROM n WHERE held; CREATE TABLE u AS FROM n"
             })
     void aWayThatLosesNoRowNeedsNoCheck(String outputs) {
         assertThat(rewrites.check(Rule.MOVE_FILTERS, NUMBERED + outputs).steps())
                 .noneMatch(step -> step.role() == Pipeline.Role.CHECK);
+    }
+
+    @Test
+    void aJoinThatLosesNoRowIsCheckedOnlyForRepeats() {
+        String outputs =
+                "CREATE TABLE t AS SELECT no, label FROM n LEFT JOIN r USING (region) UNION ALL SELECT 0, 'none'";
+        assertThat(rewrites.check(Rule.MOVE_FILTERS, NUMBERED + outputs).steps())
+                .filteredOn(step -> step.role() == Pipeline.Role.CHECK)
+                .extracting(Pipeline.Step::name)
+                .containsExactly("numbers (repeat check)");
     }
 
     @ParameterizedTest

@@ -138,7 +138,8 @@ public final class Delivery {
                 Set<String> large = stamps.paths();
                 files.shared().survey(new SurveyRequest(files.root(), source.spec()).keptTo(large)).files().stream()
                         .filter(file -> !file.origin().checksum().isEmpty())
-                        .forEach(file -> checksums.putIfAbsent(file.path(), file.origin().checksum()));
+                        .forEach(file ->
+                                checksums.putIfAbsent(file.path(), file.origin().checksum()));
                 large.forEach(path -> doubtful.compute(path, (_, _) -> checksums.get(path)));
             }
             if (!doubtful.isEmpty()) {
@@ -149,10 +150,13 @@ public final class Delivery {
 
     /** @param listed the checksums by path */
     private void requireAgain(Source source, Map<String, String> listed, InputRecord record) {
-        List<InputRecord.File> read =
-                Lists.filter(record.files(), file -> listed.containsKey(file.path()) && !file.reads().isEmpty());
+        List<InputRecord.File> read = Lists.filter(
+                record.files(),
+                file -> listed.containsKey(file.path()) && !file.reads().isEmpty());
         new TreeMap<>(files.digestsAsRead(
-                        read, path -> Checksums.algorithmsOf(Objects.requireNonNull(listed.get(path))), List.of(source)))
+                        read,
+                        path -> Checksums.algorithmsOf(Objects.requireNonNull(listed.get(path))),
+                        List.of(source)))
                 .forEach((path, copy) -> {
                     if (!copy.checksum().equals(listed.get(path))) {
                         throw InputFiles.changed(path);

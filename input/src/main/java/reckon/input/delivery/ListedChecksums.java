@@ -101,7 +101,9 @@ final class ListedChecksums {
         }
         SortedMap<String, Pinning.Compared> compared = new TreeMap<>();
         for (PinnedFile file : source.files()) {
-            if (!file.holders().isEmpty() && file.bytes() > Fingerprint.WHOLE_BYTES && answered.containsKey(file.path())) {
+            if (!file.holders().isEmpty()
+                    && file.bytes() > Fingerprint.WHOLE_BYTES
+                    && answered.containsKey(file.path())) {
                 compared.put(
                         file.path(),
                         new Pinning.Compared(
@@ -140,7 +142,11 @@ final class ListedChecksums {
             IntStream.range(0, sent.size())
                     .filter(at -> !taken.get(at).equals(sent.get(at)))
                     .forEach(at -> faults.add("%s%s has the checksum %s instead of %s"
-                            .formatted(copy.path(), machine.isEmpty() ? "" : " on " + machine, taken.get(at), sent.get(at))));
+                            .formatted(
+                                    copy.path(),
+                                    machine.isEmpty() ? "" : " on " + machine,
+                                    taken.get(at),
+                                    sent.get(at))));
         }
     }
 

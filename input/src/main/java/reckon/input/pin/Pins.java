@@ -181,7 +181,10 @@ public final class Pins {
     }
 
     public static Source withAnyCopy(Source source) {
-        return with(source, old -> new Pinning.Copies(old.older(), old.stamps(), true, old.vouched(), old.vouchers(), old.compared()));
+        return with(
+                source,
+                old -> new Pinning.Copies(
+                        old.older(), old.stamps(), true, old.vouched(), old.vouchers(), old.compared()));
     }
 
     /** @param times by file, of the only copy that may be read */
@@ -189,7 +192,8 @@ public final class Pins {
         return with(source, old -> {
             SortedMap<Integer, Long> vouched = new TreeMap<>(old.vouched());
             times.forEach((file, time) -> vouched.put(file, Pin.clamped(time)));
-            return new Pinning.Copies(old.older(), old.stamps(), old.anyWillDo(), vouched, old.vouchers(), old.compared());
+            return new Pinning.Copies(
+                    old.older(), old.stamps(), old.anyWillDo(), vouched, old.vouchers(), old.compared());
         });
     }
 
@@ -198,14 +202,16 @@ public final class Pins {
         return with(source, old -> {
             SortedMap<String, String> vouchers = new TreeMap<>(old.vouchers());
             vouchers.putAll(more);
-            return new Pinning.Copies(old.older(), old.stamps(), old.anyWillDo(), old.vouched(), vouchers, old.compared());
+            return new Pinning.Copies(
+                    old.older(), old.stamps(), old.anyWillDo(), old.vouched(), vouchers, old.compared());
         });
     }
 
     public static Source withCompared(Source source, SortedMap<String, Pinning.Compared> compared) {
         return with(
                 source,
-                old -> new Pinning.Copies(old.older(), old.stamps(), old.anyWillDo(), old.vouched(), old.vouchers(), compared));
+                old -> new Pinning.Copies(
+                        old.older(), old.stamps(), old.anyWillDo(), old.vouched(), old.vouchers(), compared));
     }
 
     /** By path. */

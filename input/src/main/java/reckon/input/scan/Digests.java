@@ -50,8 +50,7 @@ public final class Digests {
         }
         WholeFile file = new WholeFile(store.open(entry));
         String checksum = Checksums.of(file, Objects.requireNonNull(algorithms.get(entry.path())));
-        found.put(
-                entry.path(), new Digest(checksum, file.isVersioned() ? entry.version() : ""));
+        found.put(entry.path(), new Digest(checksum, file.isVersioned() ? entry.version() : ""));
         return file;
     }
 }

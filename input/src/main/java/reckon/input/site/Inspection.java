@@ -175,14 +175,27 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
 
     /** @param failure none if it is another version than the pinned one */
     private static Found unjudged(String path, @Nullable Unreadable failure) {
-        return new Found(path, 0, 0, "", false, ETags.Verdict.UNKNOWN, false, List.of(), "", FileRead.NO_STAMP, failure == null, failure);
+        return new Found(
+                path,
+                0,
+                0,
+                "",
+                false,
+                ETags.Verdict.UNKNOWN,
+                false,
+                List.of(),
+                "",
+                FileRead.NO_STAMP,
+                failure == null,
+                failure);
     }
 
     private Found examine(Store store, Store.Entry entry, Wanted wanted, Set<String> written) {
         try {
             List<Unpacked.Start> starts = Lists.map(
                     wanted.starts(), bytes -> read(store, entry, wanted, file -> Unpacked.startOf(file, bytes)));
-            boolean isStamped = wanted.digest() != null && entry.version().isEmpty() && entry.bytes() > Fingerprint.WHOLE_BYTES;
+            boolean isStamped =
+                    wanted.digest() != null && entry.version().isEmpty() && entry.bytes() > Fingerprint.WHOLE_BYTES;
             String stamp = isStamped ? store.stamp(entry) : FileRead.NO_STAMP;
             boolean vouches = isStamped && Stamps.vouchesFrom(Instant.now(), "", stamp);
             String checksum = wanted.digest() == null ? "" : checksumOf(store, entry, wanted, wanted.digest());

@@ -108,7 +108,7 @@ class LeftoversTest extends InputFixture {
                 new FolderStore(input.root), Glob.allOf(Input.spec("t")).getFirst(), "", new FoundFiles(_ -> {}));
         Map.of("t", 0, "t/y=1", 0, "t/y=1/a.parquet", 9)
                 .forEach((path, bytes) -> listing.add(new Store.Entry(path, bytes, 0, "")));
-        assertThat(listing.checked(_ -> {}, _ -> List.of(), 1, foreign -> {
+        assertThat(listing.checked(_ -> {}, _ -> new FolderAbove(List.of()), 1, foreign -> {
                     throw foreign.on("");
                 }))
                 .containsOnlyKeys("t/y=1/a.parquet");

@@ -2,7 +2,9 @@ package reckon.input.store;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -84,12 +87,14 @@ public final class BucketStore implements Store {
             byPrefix.computeIfAbsent(isCovered ? byPrefix.lastKey() : listing.prefix(), _ -> new ArrayList<>())
                     .add(listing);
         }
+        Map<String, CompletableFuture<FolderAbove>> above = new ConcurrentHashMap<>();
         var _ = Parallel.map(List.copyOf(byPrefix.entrySet()), parallelism(), group -> {
-            forEach(group.getKey(), entry -> group.getValue().forEach(listing -> listing.offer(entry)));
+            offerAll(group.getKey(), group.getValue())
+                    .forEach((folder, paths) ->
+                            above.put(folder, CompletableFuture.completedFuture(new FolderAbove(paths))));
             return group;
         });
         Map<String, CompletableFuture<List<String>>> logs = new ConcurrentHashMap<>();
-        Map<String, CompletableFuture<List<String>>> sent = new ConcurrentHashMap<>();
         List<List<Unreadable>> foreign = Lists.map(globs, _ -> new ArrayList<>());
         Map<String, Entry> found = new TreeMap<>();
         Parallel.map(IntStream.range(0, globs.size()).boxed().toList(), LISTINGS_CHECKED_AT_ONCE, index -> {
@@ -97,7 +102,8 @@ public final class BucketStore implements Store {
                     return listing.checked(
                             log -> explore(
                                     log, listing, Objects.requireNonNull(byPrefix.floorKey(listing.prefix())), logs),
-                            folder -> Parallel.await(sent.computeIfAbsent(folder, _ -> Parallel.start("input-lists", () -> sentIn(folder)))),
+                            folder -> Parallel.await(above.computeIfAbsent(
+                                    folder, _ -> Parallel.start("input-lists", () -> folderAbove(folder)))),
                             parallelism(),
                             foreign.get(index)::add);
                 })
@@ -129,11 +135,28 @@ public final class BucketStore implements Store {
         }
     }
 
-    private List<String> sentIn(String folder) {
-        return s3.children(folder.isEmpty() ? root : root.resolve(folder.substring(0, folder.length() - 1)))
+    /** @return the files right in each folder that lies within this prefix, and above one of the listings */
+    private Map<String, Collection<String>> offerAll(String prefix, List<Listing> listings) {
+        Map<String, Collection<String>> above = new HashMap<>();
+        listings.stream()
+                .flatMap(listing -> listing.foldersAbove().stream())
+                .filter(folder -> folder.startsWith(prefix))
+                .forEach(folder -> above.put(folder, new ConcurrentLinkedQueue<>()));
+        forEach(prefix, entry -> {
+            listings.forEach(listing -> listing.offer(entry));
+            if (!above.isEmpty()) {
+                Optional.ofNullable(above.get(Leftovers.folderOf(entry.path())))
+                        .ifPresent(own -> own.add(entry.path()));
+            }
+        });
+        return above;
+    }
+
+    private FolderAbove folderAbove(String folder) {
+        return new FolderAbove(s3.children(
+                        folder.isEmpty() ? root : root.resolve(folder.substring(0, folder.length() - 1)))
                 .map(key -> key.substring(root.folderPrefix().length()))
-                .filter(ChecksumFiles::matters)
-                .toList();
+                .toList());
     }
 
     private List<String> pathsIn(String log) {

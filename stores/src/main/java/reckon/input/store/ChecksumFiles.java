@@ -73,15 +73,15 @@ final class ChecksumFiles {
 
     /** Whether it is a file of checksums that may be for more than one file. */
     static boolean mayBeList(String path) {
-        return isOfChecksums(path) && beforeTheKind(path).filter(Glob::namesData).isEmpty();
+        return isOfChecksums(path)
+                && beforeTheKind(path).filter(Glob::namesData).isEmpty();
     }
 
-    /** Whether {@link #notice} must see it, if it lies in one of the {@link #foldersAbove}. */
-    static boolean matters(String path) {
-        return Leftovers.nameOf(path).equals(RECORD) || isOfChecksums(path);
+    static boolean isRecord(String path) {
+        return Leftovers.nameOf(path).equals(RECORD);
     }
 
-    private static boolean isOfChecksums(String path) {
+    static boolean isOfChecksums(String path) {
         return !Glob.namesData(path) && NAME.matcher(path).matches();
     }
 
@@ -97,7 +97,7 @@ final class ChecksumFiles {
 
     /** Must see every name in the folders of the files that are read. */
     void notice(String path) {
-        if (Leftovers.nameOf(path).equals(RECORD)) {
+        if (isRecord(path)) {
             records.add(path);
         } else if (isOfChecksums(path)) {
             paths.add(path);
@@ -189,7 +189,7 @@ final class ChecksumFiles {
     }
 
     /** Without its ending, and that of a packer. */
-    private static String stemOf(String path) {
+    static String stemOf(String path) {
         String plain = Glob.unpacked(path);
         int dot = plain.lastIndexOf('.');
         return dot > plain.lastIndexOf('/') + 1 ? plain.substring(0, dot) : plain;

@@ -61,7 +61,8 @@ final class ExcludedLinks {
             if (!real.startsWith(root) || (name.equals("**") && !isLinked)) {
                 return;
             }
-            Predicate<String> fits = Pattern.compile(name.equals("**") ? ".+" : Wildcards.regexOf(name, "[^/]"), Pattern.DOTALL)
+            Predicate<String> fits = Pattern.compile(
+                            name.equals("**") ? ".+" : Wildcards.regexOf(name, "[^/]"), Pattern.DOTALL)
                     .asMatchPredicate();
             try (Stream<Path> found = name.equals("**")
                     ? Files.walk(real)

@@ -54,7 +54,7 @@ public final class FolderStore implements Store {
             }
             ExcludedLinks links = new ExcludedLinks(root.toRealPath());
             links.followAll(begun.getFirst().exclusions(), begun.getFirst()::excludes);
-            Map<String, List<String>> sent = new HashMap<>();
+            Map<String, FolderAbove> above = new HashMap<>();
             for (Glob glob : begun) {
                 String start = glob.start().replaceFirst("/\\z", "");
                 Listing listing = new Listing(this, glob, root.toRealPath().toString(), count);
@@ -63,7 +63,11 @@ public final class FolderStore implements Store {
                         start,
                         new Search(glob, listing, links),
                         parallelism());
-                found.putAll(listing.checked(log -> explore(log, listing), folder -> sent.computeIfAbsent(folder, this::sentIn), 1, onForeign));
+                found.putAll(listing.checked(
+                        log -> explore(log, listing),
+                        folder -> above.computeIfAbsent(folder, this::folderAbove),
+                        1,
+                        onForeign));
             }
             links.reportAmong(found.values(), onForeign);
         } catch (IOException e) {
@@ -136,13 +140,12 @@ public final class FolderStore implements Store {
         }
     }
 
-    private List<String> sentIn(String folder) {
+    private FolderAbove folderAbove(String folder) {
         try (Stream<Path> children = Files.list(root.resolve(folder))) {
-            return children.map(child -> folder + child.getFileName())
-                    .filter(ChecksumFiles::matters)
-                    .toList();
+            return new FolderAbove(
+                    children.map(child -> folder + child.getFileName()).toList());
         } catch (NoSuchFileException removedSinceTheListing) {
-            return List.of();
+            return new FolderAbove(List.of());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -84,6 +84,10 @@ final class Listing {
         return glob.start();
     }
 
+    List<String> foldersAbove() {
+        return checksums.foldersAbove();
+    }
+
     /** For a store that lists all objects with a prefix. Any thread may call it. */
     void offer(Store.Entry entry) {
         notice(entry.path());
@@ -126,14 +130,20 @@ final class Listing {
 
     /**
      * @param explore sees to it that a file, or what a folder holds, has been {@link #notice noticed}
-     * @param sentIn gives the files right in a folder that {@link ChecksumFiles#matters}
+     * @param above gives each of the {@link #foldersAbove}
      * @param threads how many may call it at once
      */
-    SortedMap<String, Store.Entry> checked(Consumer<String> explore, Function<String, List<String>> sentIn, int threads, Consumer<Unreadable> onForeign) {
+    SortedMap<String, Store.Entry> checked(
+            Consumer<String> explore,
+            Function<String, FolderAbove> above,
+            int threads,
+            Consumer<Unreadable> onForeign) {
         found.values().removeIf(this::marksFolder);
         List<Runnable> looks = Lists.join(
                 Lists.map(outside, path -> () -> explore.accept(path)),
-                Lists.map(checksums.foldersAbove(), folder -> () -> sentIn.apply(folder).forEach(this::pass)));
+                Lists.map(
+                        foldersAbove(),
+                        folder -> () -> above.apply(folder).concerning(prefix()).forEach(this::pass)));
         Parallel.inSlices(looks, threads, 1, some -> some.forEach(Runnable::run));
         checksums.addTo(found);
         if (!glob.isSettled()) {

@@ -62,7 +62,9 @@ record OverlappingPlaces(Mounts mounts) {
         }
         try {
             Path folder = Path.of(place);
-            return (Files.exists(folder) ? folder.toRealPath() : folder).toString().replaceFirst("/*\\z", "/");
+            return (Files.exists(folder) ? folder.toRealPath() : folder)
+                    .toString()
+                    .replaceFirst("/*\\z", "/");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
