@@ -478,7 +478,10 @@ close_on_client() {
   traffic >"$dir/runs/$key.traffic" || : >"$dir/runs/$key.traffic"
   at=${NIGHT_START:-$((EPOCHSECONDS + 3))}
   insist "the store does not take the start" tell start "$at"
-  ((EPOCHSECONDS + 1 < at)) || fail "it is too late to start at $at"
+  if ((EPOCHSECONDS + 1 >= at)); then
+    [[ ! ${NIGHT_START:-} ]] || fail "it is too late to start at $at"
+    echo "The store was slow to take the start, so some hosts may begin late, and the time may be too long." >&2
+  fi
   trap - EXIT
   submit "$key" "$at"
 }

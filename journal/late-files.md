@@ -7,14 +7,20 @@ In [the full close](the-proof.md), 864 late files of 15 GB cost 7.5 s. That is 2
 A scan fetched its first 16 MB in requests of 1 MB, so that many connections would bring what it needs at once. Blocks grew only with the bytes that lay before them. An unprepared task soon has large blocks,
 but a task of a close has one or two files of 17 MB, and so never had any.
 
-**Small ranges cost the store far more than we had thought.** curl read 280 MB of one object from a MinIO of four nodes with one parity shard, three times with each size. The ranges were not aligned.
+**Small ranges cost the store far more than we had thought.** curl read 280 MB of one object from a MinIO of four nodes with one parity shard, two or three times with each size. The ranges were not aligned, except in the last two rows.
 
 | Ranges | The store's processor seconds | Bytes between its nodes, for each that it served |
 |---|---|---|
 | 1 MB | 3.2, 2.5, 2.4 | 2.06 |
+| 1.2 MB | 2.4, 2.2 | 1.88 |
+| 2.4 MB | 1.4, 1.1 | 1.44 |
+| 4.8 MB | 1.1, 0.7 | 1.22 |
 | 8 MB | 0.9, 0.7, 0.7 | 1.13 |
+| Exactly 1 MiB, aligned | 2.2, 1.8 | 2.01 |
+| One byte less, aligned | 2.3, 2.1 | 1.01 |
 
-That fits a store which reads whole stripes of 1 MiB. Where its own network is the limit, as on those machines, it would halve the rate. We infer that this was the cause there, and have not measured it there.
+That fits a store which reads whole stripes of 1 MiB, and one more if a range ends on a boundary. We had guessed that aligning would do, but it saves no processor time.
+Where its own network is the limit, as on those machines, it would halve the rate. We infer that this was the cause there, and have not measured it there.
 
 ## What we changed
 
