@@ -79,6 +79,12 @@ class ProjectLimitsTest {
                     .isEqualTo(3);
             assertThat(firstOf(tenant.bill("acme/late", "FEES"), "acme/FEES")).isEqualTo(1001);
 
+            operator.bill("beta/hire", "HIRE").expect(0);
+            operator.call("series", "start", "acme/HIRE", 2).expect(2);
+            tenant.call("series", "separate", "acme/HIRE").expect(2);
+            operator.call("series", "separate", "acme/HIRE").expect(0);
+            operator.call("series", "start", "acme/HIRE", 2).expect(0);
+
             operator.bill("beta/rent", "RENT").expect(0);
             tenant.call("series", "start", "acme/RENT", 2).expect(0);
             tenant.bill("acme/rent", "RENT").expect(0);

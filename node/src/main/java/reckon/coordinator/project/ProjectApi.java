@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import reckon.api.Caller;
 import reckon.api.Request;
 import reckon.api.Route;
@@ -47,19 +48,32 @@ public record ProjectApi(Majority majority, String warehouseAddress, Supplier<Pu
                         .inProjects(Route.Reach.OWN_PART),
                 Route.post("/v1/projects/*", request -> Optional.of(declare(request, true))),
                 Route.post("/v1/projects/*/update", request -> Optional.of(declare(request, false))),
-                Route.post("/v1/series/*/separate", request -> Optional.of(separate(request.argument())))
+                Route.post(
+                                "/v1/series/*/separate",
+                                request -> Optional.of(separate(request.argument(), request.caller())))
                         .inProjects(Route.Reach.OWN_NAMES));
     }
 
-    private Map<String, String> separate(String series) {
+    private Map<String, String> separate(String series, Caller caller) {
         publisher.get().requireInStep();
-        // A project's may have to be called separate before it can be started.
-        if (majority.readFresh(view ->
-                view.committedEndOf(series).isEmpty() && view.ownerOf(series).isEmpty())) {
+        if (!majority.readFresh(view -> hasNamesake(series, caller, view))) {
             throw new ReckonException(ReckonException.Kind.USAGE, "There is no series '" + series + "'");
         }
         publisher.get().amend(List.of(new Amendment.Separated(series)));
         return Map.of("separate", series);
+    }
+
+    /** A project's series may have to be called separate before it can be started. A tenant learns of no other project's. */
+    private static boolean hasNamesake(String series, Caller caller, LedgerView view) {
+        String project = view.ownerOf(series);
+        String name = Project.shortName(project, series);
+        Stream<String> others = caller.isConfined() || project.isEmpty()
+                ? Stream.of()
+                : view.projects().stream().map(Project::name);
+        return Stream.concat(Stream.of(project, Project.NONE), others)
+                .anyMatch(place ->
+                        view.committedEndOf(Project.fullName(place, name)).isPresent()
+                                && view.ownerOf(Project.fullName(place, name)).equals(place));
     }
 
     private Listing list(Caller caller) {
