@@ -43,8 +43,10 @@ class Cluster:
         for role in ("coordinator", "worker"):
             out = self.folder / role
             call(self.reckon, "credentials", "issue", role, "--dir", secrets, "--out", out)
-        call(self.reckon, "coordinator", "init", *self.member())
         os.environ |= {"RECKON_CREDENTIALS": str(secrets), "RECKON_CLUSTER": LEADER}
+        # A client remembers the numbers that it saw at this address, and this cluster starts anew.
+        os.environ["XDG_DATA_HOME"] = str(self.folder)
+        call(self.reckon, "coordinator", "init", *self.member())
 
     def launch(self, name: str, cores: range, role: str, *words: str) -> None:
         own = sorted(os.sched_getaffinity(0))
