@@ -145,6 +145,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Bounded admission](bounded-admission.md)
 - [Room for files in the leader's heap](room-for-files.md)
 - [Admitting while the workers start](head-of-a-night.md)
+- [The serial parts of a close](serial-parts.md)
 - [Priorities](priorities.md)
 - [A lane for small runs](a-lane-for-small-runs.md)
 - [Trials](trials.md)

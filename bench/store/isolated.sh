@@ -34,7 +34,7 @@ pinned=(taskset -c "${STORE_CORES:-$all_cores}")
 MINIO_ROOT_USER=benchmark MINIO_ROOT_PASSWORD=benchmark MINIO_UPDATE=off MINIO_BROWSER=off \
   "${pinned[@]}" minio server --quiet --address 127.0.0.1:9000 --certs-dir "$own/certs" "$own/minio" >/dev/null &
 minio=$!
-"${pinned[@]}" "$JAVA_HOME/bin/java" -Xmx2g -XX:+UseParallelGC "$(dirname "$0")/SlowStore.java" \
+"${pinned[@]}" "$JAVA_HOME/bin/java" -Xmx8g -XX:+UseParallelGC "$(dirname "$0")/SlowStore.java" \
   "$folder" "$STORE_LOG" "$own/key.p12" &
 export STORE_PIDS="$minio $!"
 # shellcheck disable=SC2064
