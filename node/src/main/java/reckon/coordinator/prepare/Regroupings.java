@@ -1,24 +1,19 @@
 package reckon.coordinator.prepare;
 
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.SequencedMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.api.PipelineRequest;
 import reckon.coordinator.planning.Arrived;
 import reckon.coordinator.running.ClusterShape;
-import reckon.input.Parallel;
 import reckon.input.stored.Lots;
 import reckon.input.stored.Regrouping;
 import reckon.input.stored.Slicing;
 import reckon.input.stored.StoredFiles;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.protocol.WorkerInfo;
 import reckon.work.Shelf;
@@ -31,18 +26,7 @@ final class Regroupings {
     private static final Logger LOG = LoggerFactory.getLogger(Regroupings.class);
     private static final int MOST_REMEMBERED = 100;
 
-    /** What is left then waits for the next pass. */
-    private static final int MOST_TRIES = 4;
-
     private static final int MOST_THREADS = 8;
-
-    private static final Duration WHILE_BUSY = Duration.ofMillis(500);
-
-    /** One slot of a worker. */
-    interface Slot {
-        /** Blocks. It returns false if a run has needed the worker, and nothing if that is gone. */
-        Optional<Boolean> regroup(Regrouping.Lot lot);
-    }
 
     /**
      * A source whose slicing is known. It is worked out again when the rows have doubled, since they may then get another plan.
@@ -80,41 +64,18 @@ final class Regroupings {
     }
 
     /**
-     * Returns false if there were failures and no success, so that every later pass would probably fare alike.
+     * As {@link LotDealing#deal}.
      *
      * @param slots the first of each worker, then the second
      */
-    static boolean deal(List<Regrouping.Lot> lots, List<? extends Slot> slots, int workers) {
-        AtomicInteger done = new AtomicInteger();
-        AtomicInteger failed = new AtomicInteger();
+    private static boolean deal(List<Regrouping.Lot> lots, List<LotDealing.Slot> slots, int workers) {
         // Lots are few, and each takes long on one core. So only each worker's first slots get any, and use the others'
         // cores.
         int leastThreads = lots.stream().mapToInt(Regrouping.Lot::threads).max().orElse(1);
         int leading = Math.max(workers, slots.size() / leastThreads);
-        Queue<Slot> free = new ConcurrentLinkedQueue<>(slots.subList(0, leading));
         int threads = Math.clamp(Math.ceilDiv(slots.size(), Math.clamp(lots.size(), 1, leading)), 1, MOST_THREADS);
-        // Slots are taken in turn, so a lot that one worker gives back goes to another.
-        var _ = Parallel.map(lots, leading, lot -> {
-            for (int tries = 0; tries < MOST_TRIES; tries++) {
-                Slot slot = free.poll();
-                if (slot == null) {
-                    break;
-                }
-                try {
-                    Optional<Boolean> isStored = slot.regroup(lot.withThreads(threads));
-                    isStored.ifPresent(_ -> free.add(slot));
-                    if (isStored.orElse(false)) {
-                        return done.incrementAndGet();
-                    }
-                } catch (ReckonException e) {
-                    LOG.info("Stored rows were not regrouped: {}", e.getMessage());
-                    failed.incrementAndGet();
-                    free.add(slot);
-                }
-                LockSupport.parkNanos(WHILE_BUSY.toNanos());
-            }
-            return 0;
-        });
-        return done.get() > 0 || failed.get() == 0;
+        return new LotDealing(
+                        Lists.map(lots, lot -> lot.withThreads(threads)), slots.subList(0, leading), System::nanoTime)
+                .deal();
     }
 }

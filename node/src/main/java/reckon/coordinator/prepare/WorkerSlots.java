@@ -17,7 +17,7 @@ import reckon.task.Preparation;
 
 /** The slots of the workers that are up, as they work for one request. */
 final class WorkerSlots implements Supplier<List<Dealing.Slot>> {
-    private record Slot(WorkerSlots all, String address, int number) implements Dealing.Slot, Regroupings.Slot {
+    private record Slot(WorkerSlots all, String address, int number) implements Dealing.Slot, LotDealing.Slot {
         @Override
         public Optional<Boolean> regroup(Regrouping.Lot lot) {
             PipelineRequest request = all.request;
@@ -49,7 +49,7 @@ final class WorkerSlots implements Supplier<List<Dealing.Slot>> {
         return List.copyOf(slotsOf(workers()));
     }
 
-    List<Regroupings.Slot> forLots(List<WorkerInfo> workers) {
+    List<LotDealing.Slot> forLots(List<WorkerInfo> workers) {
         return List.copyOf(slotsOf(workers));
     }
 
