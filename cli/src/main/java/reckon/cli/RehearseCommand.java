@@ -30,6 +30,7 @@ import reckon.sample.MadeUpJob;
 import reckon.site.SiteMessage;
 import reckon.site.SiteService;
 import reckon.task.Folders;
+import reckon.task.LargeTasks;
 import reckon.worker.WorkerNode;
 
 /** The launcher records this once for each build, as the JVM's ahead-of-time cache. */
@@ -65,7 +66,9 @@ final class RehearseCommand implements Callable<Integer> {
             try (var _ = new CoordinatorNode(config, folder.resolve("warehouse").toString());
                     var _ = worker("one", folder, address, credentials);
                     var _ = worker("two", folder, address, credentials)) {
-                return playClient(folder, address);
+                int exitCode = playClient(folder, address);
+                LargeTasks.rehearse();
+                return exitCode;
             }
         } finally {
             Folders.deleteIfPossible(folder);
