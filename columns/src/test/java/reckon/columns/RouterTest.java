@@ -99,6 +99,7 @@ class RouterTest {
     void largePagesForManyPartitionsHoldTheSameRowsAndDigest(boolean arePacked) {
         List<Domain> domains = List.of(Domain.spread(20_000), Domain.of(Type.DOUBLE), Domain.of(Type.VARCHAR));
         Table table = new Table(new Random(1), domains, 80_000);
+        table.rows().stream().filter(row -> (Long) row.getFirst() % 7 == 0).forEach(row -> row.set(1, null));
         Routing routing = new Routing.Hash(table.columns().subList(0, 1));
         long digest =
                 route(table.columns(), routing, 128, 1 << 16, table.batches()).digest();
