@@ -29,8 +29,8 @@ import reckon.plan.Type;
 import reckon.plan.WindowCall;
 
 /**
- * Rehearses the loops that operators have only for very many rows, so that the start-up cache has a new worker optimise them
- * ahead. Otherwise all of its slots reach each of them together, and crawl until the compiler is done.
+ * Rehearses the loops that operators have only for very many rows, so that the start-up cache has their profiles.
+ * Otherwise all of a new worker's slots reach each of them together, and crawl in code that counts every branch.
  */
 public final class LargeTasks {
     private static final Column ID = new Column(0, "id", Type.BIGINT);
