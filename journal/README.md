@@ -100,6 +100,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Planes, and four ways to fuse that lost](planes.md)
 - [Scanning CSV quickly](csv-speed.md)
 - [After the scan: columns that are made late](after-the-scan.md)
+- [The cores of a close](cores-of-a-close.md)
 - [After the scan: fewer passes, and no new memory](fewer-passes.md)
 - [The slow operators](java-operators.md)
 - [Dedup and sort in Java](dedup-and-sort.md)

@@ -124,7 +124,11 @@ public final class LargeTasks {
                         new Vector.Longs(numbers(count, row -> seeds[row] >>> 24), null),
                         new Vector.Dictionary(kinds, Vectors.strings(KINDS), KINDS.size(), null),
                         new Vector.Longs(numbers(count, row -> seeds[row] >>> 48 >>> (seeds[row] & 15)), null),
-                        new Vector.Longs(numbers(count, row -> 1000 * (((seeds[row] >>> 8) & 0xFFFF) | ((long) (row % 3) << 16))), null),
+                        new Vector.Longs(
+                                numbers(
+                                        count,
+                                        row -> 1000 * (((seeds[row] >>> 8) & 0xFFFF) | ((long) (row % 3) << 16))),
+                                null),
                         new Vector.Longs(numbers(count, row -> kinds[row] * (seeds[row] & 0xFFF)), absent),
                         Vectors.strings(IntStream.range(first, first + count)
                                 .mapToObj(row -> HexFormat.of().toHexDigits(Hashes.mix(~row)))
