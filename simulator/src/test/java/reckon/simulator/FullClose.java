@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import reckon.schedule.AttemptView;
 
 /**
  * The close of 30 billion events on sixteen uneven workers of eight cores, with the sizes and times of
@@ -126,6 +127,18 @@ final class FullClose {
     /** Runs it, and returns when it was published. */
     double seconds() {
         return ADMISSION_SECONDS + night.run().seconds();
+    }
+
+    /** Those that have a slot or wait for one, as far as a leader knows. */
+    List<AttemptView> liveAttempts() {
+        SimulatedCoordinator leader = night.leader();
+        SimulatedLeadership leadership = leader == null ? null : leader.leadership;
+        return leadership == null
+                ? List.of()
+                : night.simulation.consensus.view().run(night.run.key).stream()
+                        .flatMap(run -> leadership.timeline(run.id()).stream())
+                        .filter(attempt -> attempt.endedMillis() < 0 && attempt.storingMillis() < 0)
+                        .toList();
     }
 
     double clock() {

@@ -2,7 +2,6 @@ package reckon.simulator;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import reckon.protocol.PeerMessage;
@@ -47,8 +46,7 @@ final class SlotTrace {
 
     private void printEachSecond() {
         simulation.events.after(1, () -> {
-            Map<Integer, List<AttemptView>> live = attempts().stream()
-                    .filter(attempt -> attempt.endedMillis() < 0 && attempt.storingMillis() < 0)
+            Map<Integer, List<AttemptView>> live = close.liveAttempts().stream()
                     .collect(Collectors.groupingBy(AttemptView::stage, TreeMap::new, Collectors.toList()));
             System.out.printf(
                     "%5.1f s %s %s, MB %s%n",
@@ -72,14 +70,5 @@ final class SlotTrace {
         long running =
                 stage.stream().filter(attempt -> attempt.startedMillis() >= 0).count();
         return "%s %d+%d".formatted(FullClose.STAGES.get(stage.getFirst().stage()), running, stage.size() - running);
-    }
-
-    private List<AttemptView> attempts() {
-        SimulatedCoordinator leader = close.night.leader();
-        return leader == null || leader.leadership == null
-                ? List.of()
-                : simulation.consensus.view().run(close.night.run.key).stream()
-                        .flatMap(run -> Objects.requireNonNull(leader.leadership).timeline(run.id()).stream())
-                        .toList();
     }
 }

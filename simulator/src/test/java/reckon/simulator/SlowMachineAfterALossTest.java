@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.plan.Edge.Mode;
 import reckon.protocol.Message;
 import reckon.protocol.Order;
 import reckon.schedule.AttemptView;
@@ -51,18 +52,20 @@ class SlowMachineAfterALossTest {
     @Test
     void itIsNotGivenTheTasksOfALostHome() {
         var plan = new PlanBuilder();
-        int readers = plan.stage(48, 4, plan.hash(plan.stage(96, 2), 48, 480_000_000));
-        Scenario night = night(plan);
-        night.simulation.onStart = (worker, job) -> {
-            if (job.stage() == readers && worker.machine.equals(night.machine(3))) {
-                night.faults.destroy(worker.machine, Faults.FOR_GOOD);
-            }
-        };
-        night.run();
+        plan.mode = Mode.DURABLE;
+        int readers = plan.stage(96, 2, plan.hash(plan.stage(96, 2), 96, 480_000_000));
+        plan.mode = Mode.KEEP;
+        int forward = plan.forward(readers, 480_000_000);
+        plan.stage(96, 1, forward, plan.broadcast(plan.stage(1, 30, plan.hash(readers, 1, 1_000)), 1_000));
+        Scenario night = night(plan)
+                .at(25, s -> s.faults.destroy(s.machine(3), Faults.FOR_GOOD))
+                .run();
         assertThat(night.timeline())
-                .filteredOn(attempt ->
-                        attempt.stage() == readers && attempt.worker().equals(night.worker(0).id))
-                .hasSizeLessThanOrEqualTo(48 / WORKERS);
+                .filteredOn(attempt -> attempt.stage() == readers && attempt.state() == AttemptView.State.REDONE)
+                .hasSizeGreaterThan(WORKERS);
+        assertThat(night.timeline())
+                .filteredOn(attempt -> attempt.stage() == readers && attempt.assignedMillis() > 25_000)
+                .noneMatch(attempt -> attempt.worker().equals(night.worker(0).id));
     }
 
     @Test

@@ -7,7 +7,7 @@ import reckon.simulator.FullClose.Shape;
 
 /**
  * Times {@link FullClose} by the mean of many nights: {@code WorstNights SHAPE FIRST_SEED LAST_SEED KIND...}. With "trace"
- * before that, it prints what the slots did in each second of each night.
+ * before that, it prints what the slots did in each second of each night, and with "phases" a {@link PhaseTable}.
  */
 final class WorstNights {
     enum Kind {
@@ -19,7 +19,9 @@ final class WorstNights {
         /** One worker goes silent at such a moment. */
         SILENT,
         /** One more machine is four times slower from such a moment. */
-        SLOW;
+        SLOW,
+        /** One stands still for long enough to be given up, and then goes on. */
+        STALLED;
 
         FullClose night(Shape shape, long seed) {
             var close = new FullClose(shape, seed);
@@ -31,6 +33,7 @@ final class WorstNights {
                 case WORST -> close.worst(23, 30, 37, 44, 51);
                 case RANDOM -> close.worst(moments);
                 case SILENT -> close.night.at(withinSeconds, _ -> first.destroy());
+                case STALLED -> close.night.at(withinSeconds, s -> s.faults.pause(s.worker(0), 1.5));
                 case SLOW ->
                     close.night.at(withinSeconds, s -> {
                         first.processor.scaleSpeed(0.25, s.simulation.events.micros());
@@ -46,19 +49,25 @@ final class WorstNights {
 
     public static void main(String[] arguments) {
         boolean traces = arguments[0].equals("trace");
-        List<String> words = List.of(arguments).subList(traces ? 1 : 0, arguments.length);
+        boolean tabulates = arguments[0].equals("phases");
+        List<String> words = List.of(arguments).subList(traces || tabulates ? 1 : 0, arguments.length);
         Shape shape = Shape.valueOf(words.getFirst());
         for (String kind : words.subList(3, words.size())) {
             LongStream seeds = LongStream.rangeClosed(Long.parseLong(words.get(1)), Long.parseLong(words.get(2)));
-            List<double[]> nights = (traces ? seeds : seeds.parallel())
+            var table = new PhaseTable();
+            List<double[]> nights = (traces || tabulates ? seeds : seeds.parallel())
                     .mapToObj(seed -> {
                         FullClose close = Kind.valueOf(kind).night(shape, seed);
                         if (traces) {
                             new SlotTrace(close).print();
                         }
-                        return new double[] {close.seconds(), close.night.simulation.workedSeconds};
+                        double seconds = tabulates ? table.add(close) : close.seconds();
+                        return new double[] {seconds, close.night.simulation.workedSeconds};
                     })
                     .toList();
+            if (tabulates) {
+                table.print();
+            }
             var seconds = nights.stream().mapToDouble(night -> night[0]).summaryStatistics();
             System.out.printf(
                     "%s %s: %.1f s (%.1f to %.1f), %.0f task seconds; %s%n",

@@ -58,6 +58,16 @@ class EstimateTest {
     }
 
     @Test
+    void aWorkerThatKeepsTakingTwiceAsLongIsSlow() {
+        var worker = new Speed();
+        stage.overtaken(Input.USUAL, 4_000, worker);
+        assertThat(worker.isSlow()).isFalse();
+        stage.overtaken(Input.USUAL, 4_000, worker);
+        stage.overtaken(Input.USUAL, 4_000, worker);
+        assertThat(worker.isSlow()).isTrue();
+    }
+
+    @Test
     void aWorkerIsJudgedByTheOthersAndASlowOneDoesNotSetTheStagesTime() {
         var worker = new Speed();
         stage.computed(Input.USUAL, 10_000, worker);
