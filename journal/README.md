@@ -137,6 +137,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Homes by pace](homes-by-pace.md)
 - [A link sends its blocks in the order of need](order-of-sending.md)
 - [Where the worst close loses its seconds](worst-close.md)
+- [The worst night at full size, in the simulator](worst-night-in-the-model.md)
 
 ## Admission
 

@@ -539,7 +539,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
 
     /** Returns when the process may end. */
     void drain(long noticeMillis) {
-        LOG.info("Draining: taking no new task, and handing over what runs still need");
+        LOG.info("Draining: finishing the work that lies here, and handing over what runs still need");
         onCore(now -> core.drain(now, noticeMillis));
         CompletableFuture.anyOf(drained, failure).join();
         LOG.info("Drained");

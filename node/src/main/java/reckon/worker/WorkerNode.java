@@ -141,7 +141,7 @@ public final class WorkerNode implements AutoCloseable {
         return file;
     }
 
-    /** Takes no new task, and returns within the notice, once other workers have what runs still need. The process must then end. */
+    /** Returns within the notice, once other workers have what runs still need. The process must then end. */
     public void drain(Duration notice) {
         host.drain(notice.toMillis());
         host.fallSilent();

@@ -208,7 +208,7 @@ public final class WorkerCore {
         return runs.values().stream().map(WorkerRun::lag).max(Lag::compareTo).orElse(Lag.NONE);
     }
 
-    /** Takes no new task, hands over what is still needed, and calls {@link WorkerEffects#drained} within the notice. */
+    /** Tells the leader, hands over what is still needed, and calls {@link WorkerEffects#drained} within the notice. */
     public void drain(long nowMillis, long noticeMillis) {
         session.setClock(nowMillis);
         if (departure == null) {

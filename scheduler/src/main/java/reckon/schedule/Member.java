@@ -23,7 +23,7 @@ final class Member {
     /** A worker of its machine was just lost, so it gets no task until it speaks. */
     boolean doubted;
 
-    /** It is about to leave, so it gets no task and is no home. */
+    /** It is about to leave, so it is no home, and gets only the tasks whose input it has. */
     boolean draining;
     /** At the latest, once it has said so. */
     long leavesMillis;

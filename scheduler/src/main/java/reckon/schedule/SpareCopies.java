@@ -7,7 +7,7 @@ import reckon.plan.Lists;
 import reckon.plan.cost.Speed;
 
 /**
- * In a run that keeps losing workers, gives output a second holder where that costs less than the reruns that it is expected
+ * In a run that keeps losing workers, or has had both a loss and a notice, gives output a second holder where that costs less than the reruns that it is expected
  * to save. The modes of edges cannot do that, since they are priced before the run, from the nights before it.
  */
 final class SpareCopies {

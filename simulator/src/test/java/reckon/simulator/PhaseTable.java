@@ -90,7 +90,8 @@ final class PhaseTable {
     }
 
     void print() {
-        System.out.println("Phase | Seconds | Half, 90%, all done | Slots | Compute, read the store, wait for input, free");
+        System.out.println(
+                "Phase | Seconds | Half, 90%, all done | Slots | Compute, read the store, wait for input, free");
         phases.values().removeIf(phase -> phase.seconds == 0);
         phases.forEach((id, phase) -> System.out.printf(
                 "%s | %.1f | %.1f, %.1f, %.1f | %.0f | %.0f, %.0f, %.0f, %.0f%%%n",
