@@ -134,6 +134,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [One patience under any leader](one-patience.md)
 - [Writing a large edge once](write-once.md)
 - [Checkpoints](checkpoints.md)
+- [A close keeps its dedup](keeping-the-dedup.md)
 - [Homes by pace](homes-by-pace.md)
 - [A link sends its blocks in the order of need](order-of-sending.md)
 - [Where the worst close loses its seconds](worst-close.md)

@@ -1,6 +1,7 @@
 # Checkpoints: finished tasks outlive their workers and their run
 
 [The design](stored-work.md#blocks-and-results) came first. This says where building went another way, and what was measured.
+Since then a close has [a lower price](keeping-the-dedup.md), [a late restore is waited for](bugs/a-stall-costs-a-checkpoint.md), and [the rule on the clock is gone](bugs/a-table-called-today-loses-its-checkpoints.md).
 
 ## The problem
 

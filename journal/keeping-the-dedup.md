@@ -64,7 +64,10 @@ A restore that is late [gets a copy, and in the end gives way](bugs/a-stall-cost
 
 ## On real processes
 
-REAL
+`bench/store/lost.py` closes a prepared night from the slow store, and kills all workers halfway through the charges. Ours had 80 million events, and two workers of eight slots on two or four cores of a crowded machine.
+All twelve closes, calm or lost, gave the same tables. In the one whose attempts we counted, 44 of the dedup's 48 tasks were restored, and the other four needed the scan again.
+
+**Those runs show no gain in time, and could not.** `redone_seconds` was 51 and 62 of a calm 45 to 48, since new processes took five times as long for the scan, and the loss came half a second after the dedup. The runs without the rule fell into a load of 100 to 200.
 
 ## What it costs
 

@@ -37,7 +37,11 @@ final class KeptCloses {
                     arguments[0],
                     fate,
                     mean(nights, close -> close.night.seconds()) + ADMISSION_SECONDS,
-                    nights.stream().mapToDouble(close -> close.night.seconds()).max().orElseThrow() + ADMISSION_SECONDS,
+                    nights.stream()
+                                    .mapToDouble(close -> close.night.seconds())
+                                    .max()
+                                    .orElseThrow()
+                            + ADMISSION_SECONDS,
                     mean(nights, close -> close.night.figures().taskSeconds()),
                     mean(nights, close -> close.night.figures().redoneSeconds()),
                     mean(nights, close -> close.night.simulation.shelf.storedBytes / 1e9),
@@ -51,11 +55,13 @@ final class KeptCloses {
 
     private static FullClose night(boolean keeps, long seed, String fate) {
         String[] words = fate.split(":", -1);
-        FullClose close = WorstNights.Kind.valueOf(words.length == 1 ? fate : "CALM").night(Shape.REGROUPED, seed);
+        FullClose close =
+                WorstNights.Kind.valueOf(words.length == 1 ? fate : "CALM").night(Shape.REGROUPED, seed);
         Scenario night = close.night;
         if (words.length > 1) {
             int stage = FullClose.STAGES.indexOf(words[0]);
-            int tasks = (int) (Double.parseDouble(words[1]) * night.plan.stages().get(stage).tasks());
+            int tasks = (int) (Double.parseDouble(words[1])
+                    * night.plan.stages().get(stage).tasks());
             night.whenFinished(stage, tasks, (_, _) -> replaceAll(night));
         }
         night.simulation.storesWork = keeps;
@@ -92,7 +98,8 @@ final class KeptCloses {
     }
 
     /** An upload has one connection, and a download several. */
-    private static void carry(Simulation simulation, SimulatedWorker worker, long bytes, boolean isUpload, Runnable then) {
+    private static void carry(
+            Simulation simulation, SimulatedWorker worker, long bytes, boolean isUpload, Runnable then) {
         if (bytes == 0) {
             then.run();
             return;
@@ -104,7 +111,8 @@ final class KeptCloses {
                         now + Events.micros(isUpload ? range / UPLOAD_BYTES_A_SECOND : 0.06),
                         (isUpload ? machine.out : machine.in).pass(range, now),
                         simulation.bucket.line.pass((long) (range * (isUpload ? WRITE_OVER_READ : 1)), now),
-                        machine.processor.handle(range * (isUpload ? UPLOAD_SECONDS_A_BYTE : DOWNLOAD_SECONDS_A_BYTE), now))
+                        machine.processor.handle(
+                                range * (isUpload ? UPLOAD_SECONDS_A_BYTE : DOWNLOAD_SECONDS_A_BYTE), now))
                 .max()
                 .orElseThrow();
         worker.after((through - now) / 1e6, () -> carry(simulation, worker, bytes - range, isUpload, then));
