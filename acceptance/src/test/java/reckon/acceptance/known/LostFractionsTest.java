@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +58,18 @@ class LostFractionsTest {
                 .hasMessageContaining("inexact(x)");
         assertThatCode(() -> engine.run(BILL + tax.formatted("inexact(x)"), InProcess.OPTIONS))
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    void equalQuotientsOfHugeIntegersShareARankInAStatementThatRunsWhole() {
+        String sql = """
+                CREATE TABLE t AS SELECT rank() OVER (ORDER BY a / b)
+                FROM (VALUES (9007199254740993, 3), (3002399751580331, 1)) v(a, b)""";
+        Function<String, List<String>> ranks = text ->
+                RunningCluster.rows("FROM '" + engine.run(text, InProcess.OPTIONS).output() + "/t/*.parquet'");
+        assertThat(ranks.apply(sql)).containsExactly("1", "1");
+        List<String> whole = ranks.apply(sql + " LIMIT 100 PERCENT");
+        ExpectedToFail.because("it sorts their DOUBLEs", () -> assertThat(whole).containsExactly("1", "1"));
     }
 
     @ParameterizedTest

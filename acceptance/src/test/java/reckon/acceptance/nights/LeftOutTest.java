@@ -16,6 +16,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.known.ExpectedToFail;
 
 /** What was listed or delivered is billed, excluded by name, or refused. */
 @ExtendWith(Office.Opener.class)
@@ -134,6 +135,17 @@ class LeftOutTest {
                 .containsExactly("1");
         assertThat(billed(ALL, "exclude", List.of("current/c*.csv", "gone/*/b.csv", "current/**/c.*")))
                 .containsExactly("1", "2");
+    }
+
+    @Test
+    void aLinkOutsideTheSearchIsFollowedAtAnyDepth() throws IOException {
+        write("in/a.csv", 1);
+        write("in/b.csv", 2);
+        Files.createSymbolicLink(office.input.resolve("tonight.csv"), Path.of("in/b.csv"));
+        assertThat(refusal(ALL, "exclude", List.of("tonight.*"))).contains("is the same file");
+        ExpectedToFail.because(
+                "finding it would take a walk through the whole input",
+                () -> assertThat(refusal(ALL, "exclude", List.of("**/tonight.*"))).isNotEmpty());
     }
 
     @Test
