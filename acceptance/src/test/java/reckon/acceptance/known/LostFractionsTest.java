@@ -65,8 +65,8 @@ class LostFractionsTest {
         String sql = """
                 CREATE TABLE t AS SELECT rank() OVER (ORDER BY a / b)
                 FROM (VALUES (9007199254740993, 3), (3002399751580331, 1)) v(a, b)""";
-        Function<String, List<String>> ranks = text ->
-                RunningCluster.rows("FROM '" + engine.run(text, InProcess.OPTIONS).output() + "/t/*.parquet'");
+        Function<String, List<String>> ranks = text -> RunningCluster.rows(
+                "FROM '" + engine.run(text, InProcess.OPTIONS).output() + "/t/*.parquet'");
         assertThat(ranks.apply(sql)).containsExactly("1", "1");
         List<String> whole = ranks.apply(sql + " LIMIT 100 PERCENT");
         ExpectedToFail.because("it sorts their DOUBLEs", () -> assertThat(whole).containsExactly("1", "1"));

@@ -145,7 +145,8 @@ class LeftOutTest {
         assertThat(refusal(ALL, "exclude", List.of("tonight.*"))).contains("is the same file");
         ExpectedToFail.because(
                 "finding it would take a walk through the whole input",
-                () -> assertThat(refusal(ALL, "exclude", List.of("**/tonight.*"))).isNotEmpty());
+                () -> assertThat(refusal(ALL, "exclude", List.of("**/tonight.*")))
+                        .isNotEmpty());
     }
 
     @Test
