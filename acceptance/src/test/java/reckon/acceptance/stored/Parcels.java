@@ -48,6 +48,9 @@ final class Parcels {
     Key key = Key.NUMBER;
     int kind = 1;
 
+    /** With more than one, the filter tests the notes, which then take most of the stored bytes. */
+    int hashesInANote = 1;
+
     Parcels(Path folder, Connection database, Random random) throws IOException {
         this.folder = Files.createDirectories(folder.resolve("scans"));
         this.database = database;
@@ -81,15 +84,19 @@ final class Parcels {
         files.put(file, first);
         Databases.execute(database, """
                 COPY (SELECT nullif(i * 7919 %% 5003, 17) AS parcel, 'p-' || parcel AS label, (i %% 3)::INTEGER AS leg,
-                             (i // 3 %% %d)::INTEGER AS kind, i * 31 %% 100003 AS cents, md5(i::VARCHAR) AS note
+                             (i // 3 %% %d)::INTEGER AS kind, i * 31 %% 100003 AS cents, array_to_string([md5(i || '-' || j) FOR j IN range(%d)], '') AS note
                       FROM range(%d, %d) t(i)) TO %s""".formatted(
-                        KINDS, first, first + ROWS, Sql.literal(pathOf(file).toString())));
+                        KINDS,
+                        hashesInANote,
+                        first,
+                        first + ROWS,
+                        Sql.literal(pathOf(file).toString())));
     }
 
     String sql() {
         return """
-                CREATE TABLE best AS SELECT parcel, leg, cents FROM read_parquet('scans/*.parquet') WHERE kind = %d
-                QUALIFY row_number() OVER (PARTITION BY %s ORDER BY leg, cents DESC) = 1;""".formatted(kind, key.columns);
+                CREATE TABLE best AS SELECT parcel, leg, cents FROM read_parquet('scans/*.parquet') WHERE kind = %d %s
+                QUALIFY row_number() OVER (PARTITION BY %s ORDER BY leg, cents DESC) = 1;""".formatted(kind, hashesInANote > 1 ? "AND note >= '0'" : "", key.columns);
     }
 
     List<String> expected() {

@@ -118,6 +118,19 @@ class RegroupedRowsTest {
     }
 
     @Test
+    void rowsThatShrinkWhenTheyAreRegroupedAreRegroupedOnce() throws IOException, SQLException {
+        try (RegroupedStory story = new RegroupedStory(folder.resolve("story"), new Random(4), Set.of())) {
+            story.parcels.hashesInANote = 80;
+            for (int file = 0; file < 16; file++) {
+                story.parcels.add();
+            }
+            assertThat(story.prepare()).isPositive();
+            assertThat(story.prepare()).isZero();
+            assertThat(story.run(story.plan(700), NOTHING).rows()).isEqualTo(story.parcels.expected());
+        }
+    }
+
+    @Test
     void slicesByAnotherKeyWouldGiveWrongRows() throws IOException, SQLException {
         assertThat(Lists.map(List.of(Set.<String>of(), Set.of("Slicing.keys")), this::isRightAfterAChangeOfKey))
                 .containsExactly(true, false);

@@ -2,7 +2,9 @@ package reckon.input.stored;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import reckon.input.pin.Pins;
 import reckon.plan.Lists;
@@ -48,11 +50,16 @@ public final class Lots {
                 .mapToObj(slice -> Slicing.nameOf(shelf, named, slice))
                 .min(Comparator.comparing(Name::sha256))
                 .orElseThrow();
-        List<Integer> due = Lists.filter(
-                files,
-                file -> stored.regroupedOf(file).stream()
-                        .noneMatch(bundle ->
-                                bundle.leastSlice().equals(leastSlice) && bundle.bytes() * OUTGROWN >= lotBytes));
+        // A bundle is measured as a lot is, by its files' stored rows. It may itself be far smaller.
+        Map<RegroupedFiles.Bundle, Long> sizes = new HashMap<>();
+        for (int file : files) {
+            stored.regroupedOf(file).forEach(bundle -> sizes.merge(bundle, stored.bytesOf(file), Long::sum));
+        }
+        sizes.entrySet()
+                .removeIf(size ->
+                        !size.getKey().leastSlice().equals(leastSlice) || size.getValue() * OUTGROWN < lotBytes);
+        List<Integer> due =
+                Lists.filter(files, file -> stored.regroupedOf(file).stream().noneMatch(sizes::containsKey));
         long bytes = bytesOf(due);
         long count = Math.round((double) bytes / (double) lotBytes);
         if (count == 0 || bytesOf(files) < lotBytes) {
