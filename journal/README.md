@@ -80,6 +80,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [What was listed is billed, excluded or refused](listed-is-billed-or-refused.md)
 - [Stored rows and facts, as built](stored-rows.md)
 - [Preparing](preparing.md)
+- [Preparing without pauses](preparing-without-pauses.md)
 - [The hard night, prepared](piles.md)
 - [What is left of a close on the slow store](what-is-left-of-a-close.md)
 - [Rows stored by partition, and an early dedup](rows-by-partition.md)

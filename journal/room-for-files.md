@@ -31,4 +31,4 @@ The heap had one full collection, which left 132 MiB, and at most 621 MiB were i
 
 - A request whose input hangs keeps the room that it has taken. Another large one waits for it for ten minutes, and is then held like one that gets no turn.
 - A folder's names are read whole before they are matched, so one folder of tens of millions of names is not bounded.
-- A pass of `prepare` gives its room back once its files are pinned, and may then wait for another pass with them in the heap.
+- A pass of `prepare` gave its room back once its files were pinned. It now [keeps half](bugs/a-pass-holds-its-files-without-room.md).
