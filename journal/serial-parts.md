@@ -39,7 +39,7 @@ Processor time is in samples of one profile each, of about 5 ms, on a crowded ma
 | The leader plans during its 750 ms of waiting for further workers, and again if one comes (`EarlyPlan`) | At most the planning, 0.3 s. No run here had to wait, so it is not timed. |
 | A coordinator collects garbage on four threads and not two | 752 ms of pauses and 515, in one pair that also changed the tenuring and the pages |
 | Once workers on eight hosts have probed it, each idle coordinator admits a made-up prepared night of 20,000 files six times (`MadeUpClose`) | The next close took 7.0 and 7.3 processor seconds, against 12.8 to 13.3 on a new leader and 7.1 to 8.5 on one that had only prepared. The rehearsal takes about 30. |
-| A large worker loads its codecs, its network and the store's client side by side (`EarlyLoading`) | It joined after 3.0 s, and 4.0 before, in single runs at loads of 68 and 82. That shows little. |
+| A large worker loads its codecs, its network and the store's client side by side (`EarlyLoading`) | It joined after 3.0 s, and 4.0 before, in single runs at loads of 68 and 82. That shows little. In the quicker run the trial of Snappy's vectors won only at its second try. |
 
 The rehearsal goes through the real listing, facts, pinning, shelf, planning and encoding. Only the bucket, the worker and the shelf are made up. Fewer hosts do without it, since their coordinators usually share cores with workers.
 
