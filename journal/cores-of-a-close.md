@@ -3,7 +3,7 @@
 ## The problem
 
 At full size the workers' machines spent about 4,400 core-seconds on a close, which is 34 s of their 128 cores. The dedup stage took 730 ns a row, the charges 4 s, and the lines 5.9 s for uploads that need 3.9.
-We looked for the hottest operators. **There are none, and the gain is small:** twelve changes took 5% off a replayed task of the dedup stage and 20% off one of the lines, but at most 2% off a whole close, which is inside its noise.
+We looked for the hottest operators. **There are none, and the gain is small:** changes to them took 5% off a replayed task of the dedup stage and 20% off one of the lines, but at most 2% off a whole close, which is inside its noise. A rehearsal of large tasks took off another 2 to 5%.
 
 ## How it was measured
 
@@ -62,7 +62,15 @@ The last part was the largest that could be removed. `Repeats` and `EqualRows` s
 The rehearsal's tasks were too small to reach those loops, so [the start-up cache](what-to-compile.md) did not know them.
 
 `LargeTasks` now plays a dedup, a range exchange and a sort of 600,000 rows in the rehearsal. In a new JVM that repeats those, the compiler's log shows five of the six loops that we looked at
-going from plain code straight to optimised code, where all six had passed through the code that counts. **Its gain in a close was not timed,** and can be about 3% of a worker's processor time at most.
+going from plain code straight to optimised code, where all six had passed through the code that counts.
+
+| The whole close, profiled, three runs each in turn | Without it | With it |
+|---|---|---|
+| Task seconds | 97.8, 96.9, 84.5 | 92.7, 80.8, 82.9 |
+| Seconds | 14.5, 14.4, 12.3 | 14.1, 11.7, 12.0 |
+| Tasks' seconds in code that was not optimised, or called from there | 15.1, 15.2, 10.3 | 10.6, 10.4, 8.9 |
+
+It won each pair. But the machine became an eighth quicker inside the second, also for work that had not changed, so **the gain is the 2 to 5% of the other two pairs.**
 
 ## The lines
 
