@@ -5,15 +5,19 @@ import static reckon.acceptance.cluster.RunningCluster.table;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import reckon.plan.Lists;
+import reckon.plan.ShelfHints;
 import reckon.warehouse.Warehouse;
 import tools.jackson.databind.JsonNode;
 
@@ -48,9 +52,8 @@ class RegroupedNightTest {
         assertThat(night.path("shuffled_bytes").asLong())
                 .isLessThan(plain.path("shuffled_bytes").asLong() / 4);
 
-        // Its index has an entry for each slice.
         Path regrouped = made.stream()
-                .filter(bundle -> Integer.parseInt(bundle.toString().replaceAll(".*-", ""), 16) > 1000)
+                .filter(RegroupedNightTest::isRegrouped)
                 .findFirst()
                 .orElseThrow();
         flipABit(regrouped);
@@ -59,6 +62,44 @@ class RegroupedNightTest {
                         "total"))
                 .containsExactly(expected().replaceFirst(",(?=[^,]*$)", ",1,"));
         assertThat(regrouped).doesNotExist();
+    }
+
+    @Test
+    void aShelfThatIsEmptiedWhileItIsRegroupedCostsOnlyTime(Office office) throws IOException {
+        IntStream.range(0, FILES).forEach(file -> write(office, file));
+        List<Path> before = largeBundles(office);
+        List<Path> others = bundles(office);
+        Process pass = office.start("prepare", office.file(NIGHT), "--input", office.input);
+        while (pass.isAlive() && ProcessHandle.allProcesses().noneMatch(any -> regroups(any, office))) {
+            Thread.onSpinWait();
+        }
+        Lists.filter(bundles(office), bundle -> !others.contains(bundle))
+                .forEach(bundle -> FileUtils.deleteQuietly(bundle.toFile()));
+        assertThat(pass.onExit().join().exitValue()).isZero();
+
+        while (prepare(office).path("prepared_files").asInt() < FILES) {
+            // The last file was still too young.
+        }
+        assertThat(largeBundles(office)).anyMatch(bundle -> !before.contains(bundle) && isRegrouped(bundle));
+    }
+
+    /** Whether it has the file of a lot open, beside the office's warehouse. */
+    private static boolean regroups(ProcessHandle process, Office office) {
+        String cluster = Path.of(office.warehouse()).getParent().toString();
+        if (process.info().commandLine().filter(line -> line.contains(cluster)).isEmpty()) {
+            return false;
+        }
+        try (Stream<Path> open = Files.list(Path.of("/proc/" + process.pid() + "/fd"))) {
+            return open.anyMatch(file ->
+                    Uncheck.apply(Files::readSymbolicLink, file).toString().contains("/slices-"));
+        } catch (IOException | UncheckedIOException closedMeanwhile) {
+            return false;
+        }
+    }
+
+    /** Its index has an entry for each slice. */
+    private static boolean isRegrouped(Path bundle) {
+        return Integer.parseInt(bundle.toString().replaceAll(".*-", ""), 16) > ShelfHints.SLICES;
     }
 
     private static JsonNode prepare(Office office) throws IOException {
@@ -83,12 +124,16 @@ class RegroupedNightTest {
     }
 
     private static List<Path> largeBundles(Office office) throws IOException {
+        return Lists.filter(bundles(office), bundle -> bundle.toFile().length() > 16 << 20);
+    }
+
+    private static List<Path> bundles(Office office) throws IOException {
         Path shelf = Path.of(Warehouse.shelfOf(office.warehouse()));
         if (Files.notExists(shelf)) {
             return List.of();
         }
         try (Stream<Path> all = Files.walk(shelf)) {
-            return all.filter(path -> path.toFile().length() > 16 << 20).toList();
+            return all.filter(Files::isRegularFile).toList();
         }
     }
 

@@ -37,8 +37,9 @@ final class LotDealing {
 
     private enum Outcome {
         STORED,
+        /** Or it has failed in a way that may pass. */
         GIVEN_BACK,
-        FAILED,
+        TOO_LARGE,
         GONE
     }
 
@@ -66,7 +67,7 @@ final class LotDealing {
 
     private final BlockingQueue<End> ends = new LinkedBlockingQueue<>();
     private final List<Long> takenNanos = new ArrayList<>();
-    private boolean hasFailed;
+    private boolean wasTooLarge;
 
     LotDealing(List<Regrouping.Lot> lots, List<? extends Slot> slots, LongSupplier clockNanos) {
         this.clockNanos = clockNanos;
@@ -74,7 +75,7 @@ final class LotDealing {
         free = new ArrayDeque<>(slots);
     }
 
-    /** Returns false if there were failures and no success, so that every later pass would probably fare alike. */
+    /** Returns false if none was stored and some did not fit in memory, as they would not in any later pass. */
     boolean deal() {
         for (startAll(); left.stream().anyMatch(open -> open.underWay > 0); startAll()) {
             try {
@@ -84,7 +85,7 @@ final class LotDealing {
                 throw Parallel.interrupted(e);
             }
         }
-        return !takenNanos.isEmpty() || !hasFailed;
+        return !takenNanos.isEmpty() || !wasTooLarge;
     }
 
     private void startAll() {
@@ -122,7 +123,7 @@ final class LotDealing {
                     .orElse(Outcome.GONE);
         } catch (ReckonException e) {
             LOG.info("Stored rows were not regrouped: {}", e.getMessage());
-            outcome = Outcome.FAILED;
+            outcome = e.kind() == ReckonException.Kind.MEMORY ? Outcome.TOO_LARGE : Outcome.GIVEN_BACK;
         }
         if (outcome != Outcome.STORED) {
             LockSupport.parkNanos(WHILE_BUSY.toNanos());
@@ -132,7 +133,7 @@ final class LotDealing {
 
     private void note(End end) {
         end.open().underWay--;
-        hasFailed |= end.outcome() == Outcome.FAILED;
+        wasTooLarge |= end.outcome() == Outcome.TOO_LARGE;
         if (end.outcome() == Outcome.STORED && left.remove(end.open())) {
             takenNanos.add(end.nanos());
             quick.add(end.slot());

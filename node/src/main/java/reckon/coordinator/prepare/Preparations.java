@@ -128,7 +128,7 @@ public final class Preparations {
         try {
             store(request, arrived, pass, checksums, headStart, endOf(ticket));
             checksums.keep();
-            pass.preparable().forEach(files -> lookUpStored(request, files, delivery));
+            pass.preparable().forEach(files -> lookUpStored(request, files, delivery, checksums));
         } finally {
             turn.unlock();
             settle(request, pass);
@@ -222,7 +222,8 @@ public final class Preparations {
     }
 
     /** Only what a run would find counts as prepared. The rest has changed since, or is left to the next pass like such a file. */
-    private void lookUpStored(PipelineRequest request, SourceFiles files, Delivery delivery) {
+    private void lookUpStored(
+            PipelineRequest request, SourceFiles files, Delivery delivery, ScannedChecksums checksums) {
         List<Integer> stored = files.filesIn(SourceFiles.State.STORED);
         if (stored.isEmpty()) {
             return;
@@ -230,12 +231,30 @@ public final class Preparations {
         StoredFiles found = StoredFiles.find(shelfOf(request), request.root(), files.source);
         List<Integer> missing = Lists.filter(stored, file -> !found.isWhole(file));
         missing.forEach(files::excuse);
-        if (missing.size() == stored.size() && delivery.isAtRest(Pins.only(files.source, missing.subList(0, 1)))) {
+        if (missing.size() < stored.size()) {
+            return;
+        }
+        Source first = Pins.only(files.source, missing.subList(0, 1));
+        if (delivery.isAtRest(first) && isLostAgain(request, first, checksums)) {
             throw new ReckonException(
                     ReckonException.Kind.TRANSIENT,
                     "The leader finds none of the rows that the workers have just stored in %s, so no run would use them. All nodes must see that place, and the same input files."
                             .formatted(Warehouse.shelfOf(warehouse)));
         }
+    }
+
+    /** Stored work may be deleted at any moment, so one loss says nothing of the place. */
+    private boolean isLostAgain(PipelineRequest request, Source file, ScannedChecksums checksums) {
+        Shelf shelf = shelfOf(request);
+        SourceFiles again = new SourceFiles(file, StoredFiles.find(shelf, request.root(), file), Set.of());
+        Dealing.deal(
+                again,
+                Dealing.Begun.nothing(),
+                new WorkerSlots(requests.scheduler(), sites, request, checksums),
+                Long.MAX_VALUE,
+                requests.publisher()::isClosed);
+        return !again.filesIn(SourceFiles.State.STORED).isEmpty()
+                && !StoredFiles.find(shelf, request.root(), file).isWhole(0);
     }
 
     /** A line that its writer has not ended yet is no bad value, nor is a file that has been replaced or withdrawn since. */

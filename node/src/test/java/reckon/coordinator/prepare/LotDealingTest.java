@@ -42,21 +42,25 @@ class LotDealingTest {
 
     @Test
     void whatAWorkerLosesGivesBackOrFailsAtGoesToAnother() {
-        List<LotDealing.Slot> slots = List.of(_ -> Optional.empty(), _ -> Optional.of(false), failing(), sound);
+        List<LotDealing.Slot> slots =
+                List.of(_ -> Optional.empty(), _ -> Optional.of(false), failing(ReckonException.Kind.DISK_FULL), sound);
         assertThat(new LotDealing(lots(5), slots, () -> 0).deal()).isTrue();
         assertThat(stored).containsExactlyInAnyOrder("lot 0", "lot 1", "lot 2", "lot 3", "lot 4");
     }
 
     @Test
-    void itEndsIfNoSlotSucceeds() {
-        assertThat(new LotDealing(lots(1), List.of(failing()), () -> 0).deal()).isFalse();
+    void itEndsIfNoSlotSucceedsAndGivesUpOnlyOnWhatIsTooLarge() {
+        assertThat(new LotDealing(lots(1), List.of(failing(ReckonException.Kind.MEMORY)), () -> 0).deal())
+                .isFalse();
+        assertThat(new LotDealing(lots(1), List.of(failing(ReckonException.Kind.DISK_FULL)), () -> 0).deal())
+                .isTrue();
         assertThat(new LotDealing(lots(1), List.of(_ -> Optional.of(false)), () -> 0).deal())
                 .isTrue();
     }
 
-    private static LotDealing.Slot failing() {
+    private static LotDealing.Slot failing(ReckonException.Kind kind) {
         return _ -> {
-            throw new ReckonException(ReckonException.Kind.DISK_FULL, "No space left");
+            throw new ReckonException(kind, "No room");
         };
     }
 }
