@@ -194,7 +194,13 @@ final class Consensus {
         return lost;
     }
 
-    /** As later runs would. Until the log has passed its number, a run whose admission was lost could still be a new one. */
+    /** Until the log has passed its number, a run whose admission was lost could still be a new one. */
+    boolean wasLostAheadOfTheLog(String runId) {
+        long number = Long.parseLong(runId.split("-", -1)[1]);
+        return index < number && number <= lostIndex;
+    }
+
+    /** As later runs would. */
     void passLostEntries() {
         while (index < lostIndex) {
             var _ = apply(new Command.NoOp());

@@ -209,7 +209,12 @@ final class RandomStore {
 
     /** Once all is calm, the ledger knows what is visible, failures have their records, and staging is empty. */
     void checkAllIsSettled() {
+        awaitSettling();
         simulation.consensus.passLostEntries();
+        awaitSettling();
+    }
+
+    private void awaitSettling() {
         if (!simulation.events.runUntil(this::isSettled, 3 * LONG_OUTAGE_SECONDS)) {
             throw new BrokenPromise("The ledger and the warehouse do not settle: " + faults.fired);
         }
@@ -231,7 +236,8 @@ final class RandomStore {
                         .filter(id -> ledger.runById(id)
                                 .filter(run -> run.state() == Run.State.TRIED)
                                 .isEmpty())
-                        .noneMatch(id -> id.startsWith(ledger.ledgerId() + "-"));
+                        .filter(id -> id.startsWith(ledger.ledgerId() + "-"))
+                        .allMatch(simulation.consensus::wasLostAheadOfTheLog);
     }
 
     boolean hasFired(String fault) {

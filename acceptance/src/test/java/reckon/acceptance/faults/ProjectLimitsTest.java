@@ -108,6 +108,7 @@ class ProjectLimitsTest {
             operator.bill("toll-1", "TOLL").expect(0);
             Reckon.Result outside = operator.bill("toll-2", "TOLL");
             ExpectedToFail.because("a series without runs counts as the later one", () -> outside.expect(0));
+            assertThat(outside.err()).contains("reckon series separate acme/TOLL");
 
             FileUtils.deleteDirectory(folder.resolve("warehouse/.reckon/claims").toFile());
             Reckon.Result unclaimed = tenant.bill("acme/wednesday", "FEES");

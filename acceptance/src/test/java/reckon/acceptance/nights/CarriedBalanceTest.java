@@ -120,6 +120,7 @@ class CarriedBalanceTest {
         office.publish("sum", ROLL_UP);
 
         List<String> stale = madeStale(office.publish("night-2", night, "variables", variables(2, 100)));
+        assertThat(stale).isSubsetOf(key("night-3"), key("sum"));
         ExpectedToFail.because(
                 "these keys have no days either", () -> assertThat(stale).contains(key("sum")));
         ExpectedToFail.because(

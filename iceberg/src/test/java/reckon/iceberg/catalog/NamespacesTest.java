@@ -271,6 +271,10 @@ class NamespacesTest {
             namespaces.checkCopies("night-1", "night-1", this::areSound);
             assertThat(copy).hasBinaryContent(sound);
         }
+
+        Files.delete(copy);
+        assertThat(namespaces.refresh().getFirst().problem()).isNull();
+        assertThat(copy).hasBinaryContent(sound);
     }
 
     private boolean areSound(List<PublishedFile> files) {
