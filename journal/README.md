@@ -269,6 +269,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [A hunt for wrong rows at full size](hunt-for-wrong-rows.md)
 - [A team's week, played again](second-week.md)
 - [Second readings of changed fault tests](second-readings-for-0.12.0.md)
+- [Second readings of the tests that changed in 0.20.0](second-readings-for-0.20.0.md)
 - [What stays open in the input, and the checks of 0.13.0](limits-of-input.md)
 - [The checks of 0.17.0](checks-of-0.17.0.md)
 - [An independent check of 0.17.0](independent-check-of-0.17.0.md)

@@ -58,4 +58,4 @@ Numbers that someone may have seen are never given out again. So a void run keep
 
 Seed 540 of the simulator, with `auto stored bucket`, asked a sound ledger to recover. A leader was cut off 6 ms into a `void`, and still reached the warehouse.
 Its successor read the logbook before the void's entry was there, and the records after the void's record was. So it saw a void run without an entry, until its next survey 3.5 s later.
-A survey that finds the ledger behind now asks whether the logbook still ends where it did, and is taken once more if not. That seed is a test, and seeds 300 to 699 pass.
+A survey that finds the ledger behind now asks whether the logbook still ends where it did, and is taken once more if not. Seeds 300 to 699 passed. That seed no longer has the void, and `OvertakenSurveyTest` scripts the order.

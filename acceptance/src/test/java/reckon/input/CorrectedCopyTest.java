@@ -53,7 +53,8 @@ class CorrectedCopyTest {
     Path folder;
 
     @ParameterizedTest
-    @CsvSource({"5, true, true", "5, false, true", "6, true, true", "6, false, true", "5, true, false", "6, true, false"})
+    @CsvSource({"5, true, true", "5, false, true", "6, true, true", "6, false, true", "5, true, false", "6, true, false"
+    })
     void theRunFailsUnlessItHasTheSameBytes(char rewritten, boolean isExpected, boolean isAtRest) throws IOException {
         String root = folder.toString();
         write(SENT);
@@ -75,16 +76,17 @@ class CorrectedCopyTest {
                     source = delivery.withComparedCopies(new Pipeline(pinned, List.of(), 0, List.of(), List.of()))
                             .sources()
                             .getFirst();
-                } while (isAtRest && Objects.requireNonNull(Pins.comparedIn(source).get("a.csv"))
-                        .stamps()
-                        .isEmpty());
+                } while (isAtRest
+                        && Objects.requireNonNull(Pins.comparedIn(source).get("a.csv"))
+                                .stamps()
+                                .isEmpty());
             }
             List<Source> sources = List.of(source);
 
             if (isAtRest) {
-            // An untouched copy needs no machine at the commit.
-            InputFiles away = new InputFiles(root, site, new TreeMap<>(Map.of("ulm", new Machine(site))));
-            var _ = InputVersions.recordOf(away, sources, list, List.of(scan(source, duck)));
+                // An untouched copy needs no machine at the commit.
+                InputFiles away = new InputFiles(root, site, new TreeMap<>(Map.of("ulm", new Machine(site))));
+                var _ = InputVersions.recordOf(away, sources, list, List.of(scan(source, duck)));
             }
 
             write(SENT.replace('6', rewritten));
