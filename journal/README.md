@@ -81,6 +81,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Stored rows and facts, as built](stored-rows.md)
 - [Preparing](preparing.md)
 - [Preparing without pauses](preparing-without-pauses.md)
+- [Is anything slower in 0.20.0?](no-slower-0.20.0.md)
 - [The hard night, prepared](piles.md)
 - [What is left of a close on the slow store](what-is-left-of-a-close.md)
 - [Rows stored by partition, and an early dedup](rows-by-partition.md)
