@@ -17,6 +17,8 @@ import reckon.plan.Stage;
  *
  * The second can never be stored, and now the first can. So when one of many tables fails its check, the next submission repeats
  * only the cheap end of the others. No estimate of time is asked, since that cannot see what an expression costs.
+ *
+ * <p>Likewise a small table is written in a stage of its own, if it would keep a very large exchange from being stored.
  */
 final class StorableFronts {
     /** Fewer are not worth one more task. */
@@ -24,6 +26,9 @@ final class StorableFronts {
 
     private static final double LEAST_REDUCTION = 20;
     private static final double MOST_BYTES_A_TASK = 1 << 20;
+
+    /** Beside so many, a second task for each of the stage's costs nothing. */
+    private static final double LEAST_SENT_ROWS = 20_000_000;
 
     private final Graph graph;
     private final Needs needs;
@@ -54,7 +59,23 @@ final class StorableFronts {
             return stages;
         }
         var fronts = new StorableFronts(graph, needs);
-        return stages.stream().flatMap(stage -> fronts.split(stage).stream()).toList();
+        return stages.stream()
+                .flatMap(stage -> fronts.apartFromSmallTables(stage).stream())
+                .flatMap(stage -> fronts.split(stage).stream())
+                .toList();
+    }
+
+    private List<List<Node>> apartFromSmallTables(List<Node> stage) {
+        List<Node> writers = Lists.filter(stage, this::isOfOneRun);
+        double sentRows = stage.stream()
+                .filter(node -> needs.readers(node).stream().anyMatch(Node::isExchange))
+                .mapToDouble(Node::rows)
+                .sum();
+        boolean pays = !writers.isEmpty()
+                && stage.stream().noneMatch(drawn::contains)
+                && writers.stream().allMatch(node -> needs.readers(node).isEmpty())
+                && sentRows >= Math.max(LEAST_SENT_ROWS, LEAST_REDUCTION * new Rows(writers).count());
+        return pays ? List.of(Lists.filter(stage, node -> !writers.contains(node)), writers) : List.of(stage);
     }
 
     private List<List<Node>> split(List<Node> stage) {
