@@ -89,6 +89,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Why the cached night became slower](cached-night-of-0.17.0.md)
 - [Large workers, rooflines and many files on a quiet machine](targets-of-a-bucket.md)
 - [A slot's next task fetches while it computes](fetching-ahead.md)
+- [Regrouped rows: each task of the dedup fetches its own slice](slices.md)
 - [Late files in few, large requests](late-files.md)
 - [The bytes that a close read beyond its own count](bytes-beyond-the-count.md)
 
@@ -243,6 +244,7 @@ written, so take today's behaviour from [the manual](../docs). [`bugs/`](bugs) h
 - [Where the time goes, from a bucket](where-the-time-goes.md)
 - [A quarter of the night, on real machines](quarter-night.md)
 - [The proof at full size](the-proof.md)
+- [The close of 0.20.0 at full size](close-of-0.20.0.md)
 
 ## Checks of releases
 

@@ -22,6 +22,7 @@ Only the last was built. The figures of the others are **arithmetic**, for 16 wo
 
 **Regrouping.** When a pass of `prepare` has stored every file, it plans the pipeline with samples, to learn the columns and keys of the scan's edge (`Slicing`). `Lots` cuts the files into about 16 lots of neighbours, of 32 MB to 3 GB, each of which [takes a whole worker](preparing-without-pauses.md#regrouping). There were 48 at first, but MinIO serves an unaligned read of 2 MB at twice the cost a byte of one of 6 MB.
 One slot routes a lot's stored rows into 1,536 slices with the exchange's own router, and stores them as one bundle (`Regrouping`). The bundle also has a `Member` for each file, under the name of that file's stored rows: what was read of it, the digest of its rows, and their count in each slice.
+A lot that is late is given to a second worker too.
 A watch makes small lots early in the evening, and regroups those again that are under a quarter of the present size.
 
 **The scan.** The plan has the same stages and edges as ever. A scan task makes its files' names itself, as before, and looks them up in the regrouped bundles that the hints name (`ReferredSplits`).
